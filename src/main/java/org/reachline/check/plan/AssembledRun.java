@@ -152,17 +152,21 @@ public final class AssembledRun implements TaskRun {
 
     private void review(SplitTask task, BorrowersPatience patience, long waitedMillis) {
         reviews.execute(() -> step(() -> {
-            Optional<Answer> soFar = interim(); if (patience.isOver(soFar, waitedMillis) || !patience.canLast(waitedMillis + REVIEW_MILLIS)) {
-                trusting = false; soFar.filter(AssembledRun::lacksNothing).ifPresentOrElse(answer::complete, () -> proceed(task, false));
+            Optional<Answer> soFar = interim();
+            if (patience.isOver(soFar, waitedMillis) || !patience.canLast(waitedMillis + REVIEW_MILLIS)) {
+                trusting = false;
+                soFar.filter(AssembledRun::lacksNothing).ifPresentOrElse(answer::complete, () -> proceed(task, false));
             } else if (waitsForOthers()) {
                 review(task, patience, waitedMillis + REVIEW_MILLIS);
             }
         }));
     }
 
-    private static boolean lacksNothing(Answer soFar) { return soFar.outcome().definitive() && soFar.outcome().knowsTimeLocks(); }
+    private static boolean lacksNothing(Answer soFar) {
+        return soFar.outcome().definitive() && soFar.outcome().knowsTimeLocks();
+    }
 
- private void take(SplitTask task, Contribution part, Answer given) {
+    private void take(SplitTask task, Contribution part, Answer given) {
         if (!given.outcome().complete()) {
             answer.complete(given);
             return;

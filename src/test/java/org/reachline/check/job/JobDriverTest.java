@@ -24,6 +24,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.store.Cbor;
 import org.reachline.semantics.warning.Warning;
 import org.reachline.testing.Models;
@@ -186,6 +187,7 @@ final class JobDriverTest {
                         new Outcome(true, PlainExplorer.explore(run.task()).shares(), List.of(tooShort), Work.NONE)));
 
         assertThat(job.result().resultNow().status()).isEqualTo(Status.FAILED);
+        assertThat(Defects.drain()).isNotEmpty();
     }
 
     @Test

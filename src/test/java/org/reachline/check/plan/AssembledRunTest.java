@@ -126,22 +126,24 @@ final class AssembledRunTest {
     }
 
     @Test
- void theStatesAreNotCountedAgainIfTheBorrowedRunHasShownAllThatIsAsked() {
-   AtomicReference<Optional<Answer>> soFar = new AtomicReference<>(Optional.empty());
-   SharingRunner showing = new SharingRunner((task, options) -> new Showing(engine.start(task, options), soFar));
-   start(task(LIVE), showing);
-   TaskRun child = start(task(""), showing);
-   Outcome counts = PlainExplorer.explore(task(""));
-   Outcome judging = new Outcome(true, counts.shares(), counts.witnesses(), counts.work(), List.of(Verdict.UNDECIDED), true);
-   soFar.set(Optional.of(new Answer(judging, Source.EXPLORED, List.of())));
+    void theStatesAreNotCountedAgainIfTheBorrowedRunHasShownAllThatIsAsked() {
+        AtomicReference<Optional<Answer>> soFar = new AtomicReference<>(Optional.empty());
+        SharingRunner showing = new SharingRunner((task, options) -> new Showing(engine.start(task, options), soFar));
+        start(task(LIVE), showing);
+        TaskRun child = start(task(""), showing);
+        Outcome counts = PlainExplorer.explore(task(""));
+        Outcome judging =
+                new Outcome(true, counts.shares(), counts.witnesses(), counts.work(), List.of(Verdict.UNDECIDED), true);
+        soFar.set(Optional.of(new Answer(judging, Source.EXPLORED, List.of())));
 
-   review(6);
+        review(6);
 
-   assertThat(child.answer().resultNow().outcome().shares()).isEqualTo(counts.shares());
-   assertThat(claimsOf(engine.ready(_ -> true))).containsExactly(1);
- }
+        assertThat(child.answer().resultNow().outcome().shares()).isEqualTo(counts.shares());
+        assertThat(claimsOf(engine.ready(_ -> true))).containsExactly(1);
+    }
 
- @Test void tasksWithOverlappingClaimsAndBoundsGetRightVerdictsThoughOthersAreCancelled() {
+    @Test
+    void tasksWithOverlappingClaimsAndBoundsGetRightVerdictsThoughOthersAreCancelled() {
         int asked = 0;
         for (long seed = 0; seed < Integer.getInteger("reachline.seeds", 25); seed++) {
             Task base = RandomClaims.task(seed);

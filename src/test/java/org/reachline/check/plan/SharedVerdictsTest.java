@@ -23,6 +23,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.property.PlainVerdicts;
@@ -71,6 +72,7 @@ class SharedVerdictsTest {
 
         assertThat(judge(task, 1, List.of(wrong), folder).getFirst().trace().moves())
                 .hasSize(1);
+        assertThat(Defects.drain()).isNotEmpty();
     }
 
     /** The store answers only once the run has been told, so that it judges nothing sooner. */

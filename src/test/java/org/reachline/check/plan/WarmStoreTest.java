@@ -21,6 +21,7 @@ import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.markings.DiagramWriter;
@@ -134,6 +135,7 @@ final class WarmStoreTest {
 
         plan(store, new MemoryPool(0), pusher, EXPLORING, right);
         assertThat(stored()).isPresent();
+        assertThat(Defects.drain()).isNotEmpty();
     }
 
     @Test
@@ -153,6 +155,7 @@ final class WarmStoreTest {
         Answer answer = plan(spoiled, memory, pusher, CheckOptions.DEFAULT, right);
 
         Outcomes.assertRight(CanonicalTask.decode(pusher), answer.outcome());
+        assertThat(Defects.drain()).isNotEmpty();
     }
 
     @Test

@@ -3,8 +3,10 @@ package org.reachline.check.exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;
 
 /**
@@ -12,10 +14,18 @@ import org.reachline.model.task.Verdict;
  * itself. Not thread-safe.
  */
 public final class ClaimExchange {
+    /** The formulas of the tasks may be so many times twice as long as the claim's. */
+    private static final int MOST_DOUBLINGS = 4;
+
+    /** Answers that pass from task to task take a round for each. Past this many, one search of the whole graph is quicker. */
+    private static final int MOST_ROUNDS = 128;
+
     private final Model model;
     private final Claim claim;
     private final EntryTruths beforehand;
     private final List<TaskQuestion> firstQuestions;
+    private final boolean foldable;
+    private int rounds;
 
     /**
      * How far the answers so far go.
@@ -30,7 +40,13 @@ public final class ClaimExchange {
         this.model = model;
         this.claim = claim;
         beforehand = new EntryTruths(new Inquiry(model, possible, Map.of()), claim.scope(), null);
-        var _ = judge(beforehand);
+        Stream<StateFormula> formulas = claim instanceof Claim.LeadsTo leads
+                ? Stream.of(leads.trigger(), leads.response())
+                : Stream.of(((Claim.Holds) claim).formula());
+        foldable = formulas.allMatch(formula -> EntryTruths.doublings(formula) <= MOST_DOUBLINGS);
+        if (foldable) {
+            var _ = judge(beforehand);
+        }
         firstQuestions = List.copyOf(beforehand.inquiry.open());
     }
 
@@ -45,10 +61,12 @@ public final class ClaimExchange {
 
     /** Takes the regions that are entered, nearest first, and the answers so far. */
     public Standing judge(List<TaskRegion> entered, Map<TaskQuestion, Verdict> known) {
-        Inquiry inquiry = new Inquiry(model, entered, known);
-        Verdict verdict = judge(new EntryTruths(inquiry, claim.scope(), beforehand));
-        if (!inquiry.needsWholeGraph()) {
-            return new Standing(verdict, inquiry.open());
+        if (foldable && rounds++ < MOST_ROUNDS) {
+            Inquiry inquiry = new Inquiry(model, entered, known);
+            Verdict verdict = judge(new EntryTruths(inquiry, claim.scope(), beforehand));
+            if (!inquiry.needsWholeGraph()) {
+                return new Standing(verdict, inquiry.open());
+            }
         }
         TaskQuestion whole = new TaskQuestion(QuestionSetting.of(TaskRegion.of(model)), claim);
         return new Standing(

@@ -8,15 +8,21 @@ import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * Works out at which entries the parts of one property hold, from the inside out, and with that folds them for each region. Not
@@ -33,7 +39,15 @@ final class EntryTruths {
     private final @Nullable EntryTruths beforehand;
 
     /** In the order in which they were found: the reason for each lies inside its region, or leads to an earlier one. */
-    private final IdentityHashMap<StateFormula, List<Integer>> withPath = new IdentityHashMap<>();
+    private final IdentityHashMap<StateFormula, Set<Integer>> withPath = new IdentityHashMap<>();
+
+    /** Each exit asks about its target, so without these the work would multiply with each nested operator. */
+    private final IdentityHashMap<StateFormula, Map<Hope, Boolean>> truths = new IdentityHashMap<>();
+
+    /** By the first entry of each region. */
+    private final IdentityHashMap<StateFormula, Map<Hope, StateFormula>> folded = new IdentityHashMap<>();
+
+    private record Hope(int entry, boolean hoped) {}
 
     /**
      * @param beforehand what was guessed before any answer, for all that might be entered. An exit to anything else than an entry is
@@ -52,6 +66,36 @@ final class EntryTruths {
      * @param hoped the value that speaks for the property, which is what is guessed
      */
     StateFormula fold(StateFormula formula, TaskRegion region, boolean hoped) {
+        return remembered(
+                folded, formula, new Hope(region.entries().getFirst(), hoped), () -> foldAnew(formula, region, hoped));
+    }
+
+    private static <T> T remembered(
+            IdentityHashMap<StateFormula, Map<Hope, T>> all, StateFormula formula, Hope hope, Supplier<T> work) {
+        Map<Hope, T> known = all.computeIfAbsent(formula, _ -> new HashMap<>());
+        T value = known.get(hope);
+        if (value == null) {
+            Interruption.poll();
+            value = work.get();
+            known.put(hope, value);
+        }
+        return value;
+    }
+
+    /** Returns how deep untils are nested on the left of others. To fold an until writes its left side twice. */
+    static int doublings(StateFormula formula) {
+        return switch (formula) {
+            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> 0;
+            case StateFormula.Not not -> doublings(not.operand());
+            case StateFormula.And and ->
+                and.operands().stream().mapToInt(EntryTruths::doublings).max().orElse(0);
+            case StateFormula.ExistsNext next -> doublings(next.operand());
+            case StateFormula.ExistsUntil until -> Math.max(1 + doublings(until.through()), doublings(until.goal()));
+            case StateFormula.AllUntil until -> Math.max(1 + doublings(until.through()), doublings(until.goal()));
+        };
+    }
+
+    private StateFormula foldAnew(StateFormula formula, TaskRegion region, boolean hoped) {
         return switch (formula) {
             case StateFormula.Marking marking ->
                 Folding.marking(region.configurations().stream()
@@ -88,6 +132,10 @@ final class EntryTruths {
         if (!isEntry(entry)) {
             return requireNonNull(beforehand).holdsAt(formula, entry, hoped);
         }
+        return remembered(truths, formula, new Hope(entry, hoped), () -> judgeAt(formula, entry, hoped));
+    }
+
+    private boolean judgeAt(StateFormula formula, int entry, boolean hoped) {
         return switch (formula) {
             case StateFormula.Not not -> !holdsAt(not.operand(), entry, !hoped);
             case StateFormula.And and ->
@@ -104,12 +152,12 @@ final class EntryTruths {
     }
 
     boolean isEntry(int configuration) {
-        return inquiry.regions.stream().anyMatch(region -> region.entries().contains(configuration));
+        return inquiry.isEntry(configuration);
     }
 
     /** Returns the entries from which a path makes an {@code E[p U q]} true, or an {@code A[p U q]} false. */
-    List<Integer> withPath(StateFormula until, boolean hoped) {
-        List<Integer> found = withPath.get(until);
+    Set<Integer> withPath(StateFormula until, boolean hoped) {
+        Set<Integer> found = withPath.get(until);
         if (found == null) {
             found = spread(until, hoped);
             withPath.put(until, found);
@@ -146,7 +194,7 @@ final class EntryTruths {
         return Folding.allUntil(through, Folding.or(fold(until.goal(), region, hoped), leaving));
     }
 
-    private List<Integer> spread(StateFormula until, boolean hoped) {
+    private Set<Integer> spread(StateFormula until, boolean hoped) {
         boolean exists = until instanceof StateFormula.ExistsUntil;
         Set<Integer> found = new LinkedHashSet<>();
         MutableGraph<Integer> links =
@@ -170,7 +218,7 @@ final class EntryTruths {
         if (!exists) {
             found.addAll(circling(links, found));
         }
-        return List.copyOf(found);
+        return found;
     }
 
     private void link(TaskRegion region, int entry, StateFormula passing, boolean exists, MutableGraph<Integer> links) {
@@ -186,7 +234,12 @@ final class EntryTruths {
     /** Returns the other entries from which links go on for ever. Whether such a path is fair, no single task can tell. */
     private Set<Integer> circling(Graph<Integer> links, Set<Integer> found) {
         Set<Integer> left = new LinkedHashSet<>(Sets.difference(links.nodes(), found));
-        while (left.removeIf(entry -> Collections.disjoint(left, links.successors(entry)))) {}
+        for (Queue<Integer> doubtful = new ArrayDeque<>(left); !doubtful.isEmpty(); ) {
+            int entry = doubtful.remove();
+            if (Collections.disjoint(left, links.successors(entry)) && left.remove(entry)) {
+                doubtful.addAll(links.predecessors(entry));
+            }
+        }
         if (!left.isEmpty() && scope.hasFairness()) {
             inquiry.giveUpOnTasks();
         }

@@ -1,8 +1,10 @@
 package org.reachline.check.exchange;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.reachline.model.Claim;
@@ -24,6 +26,7 @@ final class Inquiry {
 
     private final Map<TaskQuestion, Verdict> known;
     private final Set<TaskQuestion> open = new LinkedHashSet<>();
+    private final Map<Integer, TaskRegion> byEntry = new HashMap<>();
     private boolean guessed;
     private boolean needsWholeGraph;
 
@@ -32,6 +35,7 @@ final class Inquiry {
         this.model = model;
         this.regions = regions;
         this.known = known;
+        regions.forEach(region -> region.entries().forEach(entry -> byEntry.put(entry, region)));
     }
 
     Set<TaskQuestion> open() {
@@ -52,10 +56,16 @@ final class Inquiry {
     }
 
     TaskRegion regionOf(int entry) {
-        return regions.stream()
-                .filter(region -> region.entries().contains(entry))
-                .findFirst()
-                .orElseThrow();
+        return Objects.requireNonNull(byEntry.get(entry));
+    }
+
+    boolean isEntry(int configuration) {
+        return byEntry.containsKey(configuration);
+    }
+
+    /** Asks what it can do without. If that could not be answered, nothing is guessed. */
+    Optional<Verdict> askAside(TaskQuestion question) {
+        return known.containsKey(question) ? peek(question) : ask(question);
     }
 
     Optional<Verdict> ask(TaskQuestion question) {

@@ -2,7 +2,6 @@ package org.reachline.check.exchange;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,12 +22,15 @@ import org.reachline.model.task.Witness;
  *
  * <p>Most waits end before they reach an exit, or with it. Then the task that counts the region can judge them. Otherwise the exits lead
  * to sinks. In those the response at first never comes, so the trace of a failure tells which exit a wait can take. The longest wait from
- * the entry behind it is then found in the same way, and becomes the time of its sink.
+ * the entry behind it is then found in the same way, and becomes the time of its sink. If a wait takes a second exit, the
+ * waits behind all are sought at once, since each new time costs another search of the region.
  *
  * <p>Only the whole graph can judge a wait that leaves its region under fairness or with a least time, or that circles through several
- * regions by switches that take no time.
+ * regions by switches that take no time. It also judges one that passes through very many regions.
  */
 final class ResponseExchange {
+    private static final int MOST_REGIONS_OF_A_WAIT = 64;
+
     private final Claim.LeadsTo claim;
     private final EntryTruths truths;
     private final Inquiry inquiry;
@@ -36,6 +38,9 @@ final class ResponseExchange {
 
     /** The verdict on the wait from some entries. It is undecided for those whose wait is being followed. */
     private final Map<Integer, Verdict> fromEntries = new HashMap<>();
+
+    /** How many of those waits are being followed. */
+    private int followed;
 
     ResponseExchange(Claim.LeadsTo claim, EntryTruths truths) {
         this.claim = claim;
@@ -105,9 +110,8 @@ final class ResponseExchange {
     /** Returns a verdict whose trace may end with an exit. */
     private Verdict withSinks(TaskRegion region, List<Integer> starts, Function<QuestionSetting, Claim> asked) {
         List<Integer> targets = region.targets(model);
-        List<Long> times =
-                new ArrayList<>(Lists.transform(targets, target -> answersAt(target) ? 0 : QuestionSetting.NEVER));
-        while (true) {
+        List<Long> times = new ArrayList<>(firstTimes(region));
+        for (int exitsTaken = 1; ; exitsTaken++) {
             QuestionSetting setting = new QuestionSetting(region, starts, List.copyOf(times));
             Verdict verdict =
                     inquiry.ask(new TaskQuestion(setting, asked.apply(setting))).orElse(Verdict.UNDECIDED);
@@ -119,31 +123,66 @@ final class ResponseExchange {
             // Another wait than that of the trace may leave, and be the quickest.
             if (verdict.trace().path() != Witness.Path.WHOLE
                     || claim.least() != Claim.LeadsTo.NO_LEAST
-                    || (leaves && claim.scope().hasFairness())) {
+                    || (leaves && (claim.scope().hasFairness() || followed == MOST_REGIONS_OF_A_WAIT))) {
                 inquiry.giveUpOnTasks();
                 return verdict;
             }
             Verdict beyond = leaves ? waitFrom(targets.get(sink)) : Verdict.UNDECIDED;
             if (beyond.value() == null) {
                 return verdict;
-            } else if (beyond.exactValue() == null || beyond.value().longValueExact() > Integer.MAX_VALUE) {
+            } else if (timeOfSink(beyond).isEmpty()) {
                 inquiry.giveUpOnTasks();
                 return verdict;
             }
-            times.set(sink, beyond.value().longValueExact());
+            times.set(sink, timeOfSink(beyond).orElseThrow());
+            if (exitsTaken == 2 && !timeDirectWaits(targets, times)) {
+                return Verdict.UNDECIDED;
+            }
         }
+    }
+
+    private List<Long> firstTimes(TaskRegion region) {
+        return region.targets(model).stream()
+                .map(target -> answersAt(target) ? 0 : QuestionSetting.NEVER)
+                .toList();
+    }
+
+    /** Gives each sink its time if the wait from its entry ends in that region. Returns false while some answer is outstanding. */
+    private boolean timeDirectWaits(List<Integer> targets, List<Long> times) {
+        boolean answered = true;
+        for (int sink = 0; sink < targets.size(); sink++) {
+            int entry = targets.get(sink);
+            if (times.get(sink) == QuestionSetting.NEVER && inquiry.isEntry(entry)) {
+                TaskRegion region = inquiry.regionOf(entry);
+                QuestionSetting setting = new QuestionSetting(region, List.of(entry), firstTimes(region));
+                TaskQuestion question = new TaskQuestion(setting, waitFromRoot(setting));
+                times.set(
+                        sink,
+                        inquiry.askAside(question)
+                                .flatMap(ResponseExchange::timeOfSink)
+                                .orElse(QuestionSetting.NEVER));
+                answered &= !inquiry.open().contains(question);
+            }
+        }
+        return answered;
+    }
+
+    private static Optional<Long> timeOfSink(Verdict beyond) {
+        return Optional.ofNullable(beyond.exactValue())
+                .filter(time -> time.bitLength() < Integer.SIZE)
+                .map(BigInteger::longValueExact);
+    }
+
+    private Claim waitFromRoot(QuestionSetting setting) {
+        return setting.waitFromRoot(side(claim.response(), setting.region(), true));
     }
 
     /** A wait that comes back to an entry while that is being followed has no longest time so far. {@link #wholeTrace} sees to it. */
     private Verdict waitFrom(int entry) {
         if (fromEntries.putIfAbsent(entry, Verdict.UNDECIDED) == null) {
-            TaskRegion region = inquiry.regionOf(entry);
-            fromEntries.put(
-                    entry,
-                    withSinks(
-                            region,
-                            List.of(entry),
-                            setting -> setting.waitFromRoot(side(claim.response(), region, true))));
+            followed++;
+            fromEntries.put(entry, withSinks(inquiry.regionOf(entry), List.of(entry), this::waitFromRoot));
+            followed--;
         }
         return requireNonNull(fromEntries.get(entry));
     }

@@ -70,12 +70,12 @@ final class ExchangedClaims {
         List<Integer> entries = cover.stream()
                 .flatMap(answer -> answer.part().entries().stream())
                 .toList();
-        List<Integer> nearestFirst =
-                List.copyOf(agenda.routesTo(entries).lastExits().keySet());
-        // The initial entry is not among those, and so has the index -1.
+        Map<Integer, Integer> ranks = new HashMap<>();
+        agenda.routesTo(entries).lastExits().keySet().forEach(entry -> ranks.put(entry, ranks.size()));
+        // The initial entry is not among those.
         cover.stream()
                 .sorted(Comparator.comparingInt(answer -> answer.part().entries().stream()
-                        .mapToInt(nearestFirst::indexOf)
+                        .mapToInt(entry -> ranks.getOrDefault(entry, -1))
                         .min()
                         .orElseThrow()))
                 .forEach(answer -> {

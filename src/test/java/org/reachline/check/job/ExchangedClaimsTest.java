@@ -117,6 +117,62 @@ final class ExchangedClaimsTest {
     }
 
     @Test
+    void deepFormulasAreJudgedOverModesThatSwitchFreely() {
+        String next = "property next : " + "EX AX ".repeat(15) + "(s.idle or s.busy or s.done)";
+        String until = "property until : " + "E[".repeat(99) + "s.idle" + " U s.busy]".repeat(99);
+        String never = "property never : " + "AX ".repeat(31) + "s.idle";
+
+        for (String property : List.of(next, until, never)) {
+            Result.Complete result =
+                    (Result.Complete) check(freeModes(6, property), new ScriptedRunner(0, ExchangedClaimsTest::judged));
+
+            assertThat(result.undecided()).isEmpty();
+            assertThat(result.properties().getLast().holds()).isEqualTo(!property.equals(never));
+        }
+    }
+
+    @Test
+    void aWaitThatCanTakeEveryExitCostsAFewTasksForEachMode() {
+        int modes = 20;
+
+        assertThat(checkPlainly(freeModes(modes, "property p : s.done leads to s.busy within 9"), 0))
+                .hasSizeLessThanOrEqualTo(5 * modes);
+    }
+
+    @Test
+    void aWaitMayPassThroughOverAThousandTasks() {
+        int length = 1_400;
+        StringBuilder text = new StringBuilder("""
+                module M { place a = 1, b  transition t : a[1, inf] -> b }  module Z { place done = 1  transition t : done[1, inf] -> done }
+                initial C0  property p : m.a leads to z.done  configuration C%d { instance z : Z }
+                """.formatted(length));
+        for (int index = 0; index < length; index++) {
+            text.append("configuration C%1$d { instance m : M }  urgent switch s%1$d : C%1$d -> C%2$d when m.b\n"
+                    .formatted(index, index + 1));
+        }
+
+        Result result = check(
+                ModelReader.parse(Models.sources(text.toString())), new ScriptedRunner(0, ExchangedClaimsTest::judged));
+
+        assertThat(((Result.Complete) result).properties().getLast().value()).isEqualTo(length);
+    }
+
+    private static ParsedModel freeModes(int modes, String property) {
+        StringBuilder text = new StringBuilder("""
+                module Station(n) { place idle = 1, busy, done  transition start : idle[1, 2] -> busy
+                  transition finish : busy[n, inf] -> done  transition clear : done[1, inf] -> idle }
+                initial M0
+                """);
+        for (int from = 0; from < modes; from++) {
+            text.append("configuration M%d { instance s : Station(%d) }\n".formatted(from, from + 1));
+            for (int to = (from + 1) % modes; to != from; to = (to + 1) % modes) {
+                text.append("switch s%1$d_%2$d : M%1$d -> M%2$d when s.done\n".formatted(from, to));
+            }
+        }
+        return ModelReader.parse(Models.sources(text + property));
+    }
+
+    @Test
     void eachLineOfASoundRingIsAskedOnceAndAlone() {
         assertThat(checkPlainly(ring(3), 0))
                 .hasSize(3)

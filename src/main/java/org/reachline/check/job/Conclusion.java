@@ -104,7 +104,7 @@ final class Conclusion {
 
     /** Returns further questions, once each earlier one has been answered or given up. There are none when the result can be given. */
     List<FollowUps.Question> nextQuestions() {
-        List<FollowUps.Question> first = hasAsked ? List.of() : firstQuestions();
+        List<FollowUps.Question> first = hasAsked ? lostEvents.nextQuestions() : firstQuestions();
         hasAsked = true;
         if (parsed.properties().stream().anyMatch(Property::isQuery)) {
             first.forEach(question -> question.unanswered().accept("a query does not judge it"));
@@ -129,7 +129,7 @@ final class Conclusion {
                 .toList();
         return Streams.concat(
                         faults.questions(doubts, agenda.groups(), entries).stream(),
-                        lostEvents.questions().stream(),
+                        lostEvents.nextQuestions().stream(),
                         crowded.questions(reported).stream())
                 .toList();
     }

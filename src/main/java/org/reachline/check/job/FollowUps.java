@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -38,9 +39,22 @@ final class FollowUps {
      * in turn, if the answer leaves claims undecided.
      *
      * @param titles the property that each claim serves, or none at all
+     * @param mostStates turns the job's limit on states into the task's
      */
     record Question(
-            Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered, List<String> titles) {
+            Supplier<ModelPart> cut,
+            Consumer<PartAnswer> answered,
+            Consumer<String> unanswered,
+            List<String> titles,
+            LongUnaryOperator mostStates) {
+        Question(
+                Supplier<ModelPart> cut,
+                Consumer<PartAnswer> answered,
+                Consumer<String> unanswered,
+                List<String> titles) {
+            this(cut, answered, unanswered, titles, LongUnaryOperator.identity());
+        }
+
         Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
             this(cut, answered, unanswered, List.of());
         }
@@ -75,7 +89,10 @@ final class FollowUps {
         refill();
         while (!waiting.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
             Question question = waiting.element();
-            TaskRun run = runner.start(question.part().canonical().bytes(), options, question.claimNames());
+            TaskRun run = runner.start(
+                    question.part().canonical().bytes(),
+                    options.withMaxStates(question.mostStates().applyAsLong(options.maxStates())),
+                    question.claimNames());
             underWay.put(run, waiting.remove());
             run.confirm();
             var _ = run.answer()

@@ -3,6 +3,8 @@ package org.reachline.check.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
+import com.google.common.math.LongMath;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,14 +30,19 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Decides {@code no_event_lost} once the states are counted. Each part that sends a required event is asked again, with
- * {@link EventMonitors}. Not thread-safe.
+ * {@link EventMonitors} side by side. If their losses multiply its states, it is asked once more with monitors that take turns. Not thread-safe.
  */
 final class LostEvents {
     private static final Allowance PROPERTY = Allowance.NO_EVENT_LOST;
+    private static final int GROWTH_SIDE_BY_SIDE = 4;
+
+    /** No search is worth ending before it has this many. */
+    private static final long FEW_STATES = 10_000;
 
     private final Model model;
     private final TaskPlan plan;
-    private final List<PartAnswer> cover;
+    private final List<PartAnswer> toAsk;
+    private boolean hasAsked;
 
     /** By configuration, those that some step sends there, and that are not waived. */
     private final List<List<RequiredEvent>> events;
@@ -48,7 +55,7 @@ final class LostEvents {
     /** The answers cover the model's graph. */
     LostEvents(ParsedModel parsed, TaskPlan plan, List<PartAnswer> cover) {
         this.plan = plan;
-        this.cover = cover;
+        toAsk = new ArrayList<>(cover);
         model = parsed.model();
         events = Stream.<List<RequiredEvent>>generate(ArrayList::new)
                 .limit(model.configurations().size())
@@ -74,16 +81,46 @@ final class LostEvents {
         }
     }
 
-    List<FollowUps.Question> questions() {
-        Supplier<Model> monitored = Suppliers.memoize(() -> EventMonitors.addTo(model, events));
-        return cover.stream()
-                .map(PartAnswer::part)
-                .filter(part -> watchedIn(part).findAny().isPresent())
-                .map(part -> new FollowUps.Question(
-                        () -> plan.cutter().cutForInvariants(monitored.get(), part.entries()),
+    /** Returns the questions that it has not asked yet. */
+    List<FollowUps.Question> nextQuestions() {
+        boolean takeTurns = hasAsked;
+        hasAsked = true;
+        Supplier<Model> monitored = Suppliers.memoize(() -> EventMonitors.addTo(model, events, takeTurns));
+        List<FollowUps.Question> questions = toAsk.stream()
+                .filter(counted -> watchedIn(counted.part()).findAny().isPresent())
+                .map(counted -> new FollowUps.Question(
+                        () -> plan.cutter()
+                                .cutForInvariants(
+                                        monitored.get(), counted.part().entries()),
                         this::take,
-                        cause -> watchedIn(part).forEach(index -> unanswered.put(index, cause))))
+                        cause -> {
+                            if (takeTurns || mostEventsIn(counted.part()) == 1) {
+                                watchedIn(counted.part()).forEach(index -> unanswered.put(index, cause));
+                            } else {
+                                toAsk.add(counted);
+                            }
+                        },
+                        List.of(),
+                        limit -> mostStates(
+                                counted, takeTurns ? mostEventsIn(counted.part()) + 1 : GROWTH_SIDE_BY_SIDE, limit)))
                 .toList();
+        toAsk.clear();
+        return questions;
+    }
+
+    /** The job's limit is about the model's own states, which the monitors may multiply. */
+    private static long mostStates(PartAnswer counted, int growth, long limit) {
+        BigInteger own = counted.shares().values().stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::max);
+        return own.compareTo(BigInteger.valueOf(limit)) > 0
+                ? limit
+                : Math.max(LongMath.saturatedMultiply(own.longValueExact(), growth), FEW_STATES);
+    }
+
+    private int mostEventsIn(ModelPart part) {
+        return part.configurations().stream()
+                .mapToInt(index -> events.get(index).size())
+                .max()
+                .orElseThrow();
     }
 
     /** Returns where the property is undecided, each time with the cause. */

@@ -71,6 +71,11 @@ public record CheckOptions(
         return new CheckOptions(reuse, by, spread, maxStates, false, checkpointMillis, timeLimitMillis, true);
     }
 
+    public CheckOptions withMaxStates(long most) {
+        return new CheckOptions(
+                reuse, method, spread, most, failFast, checkpointMillis, timeLimitMillis, keepGraph, passedOver);
+    }
+
     /** Returns the error of a job that has reached its time limit. */
     public String timeLimitError() {
         return "the time limit of "

@@ -140,6 +140,36 @@ final class LostEventsTest {
         assertThat(List.of(losing, sound)).allMatch(models -> models >= SEEDS / 20);
     }
 
+    /** One step loses them all, or a row of steps in one moment loses one each. The limit on states is the model's own count. */
+    @ParameterizedTest
+    @CsvSource({"60, 1, single", "60, 1, concurrent", "40, 40, single", "40, 40, concurrent", "1, 1, single"})
+    void manyEventsCanBeLostInOneMoment(int motors, int senders, String firing) {
+        StringBuilder button = new StringBuilder(
+                "module Button { place p0 = 1  transition again : p%d[1, inf] -> p0\n".formatted(senders));
+        for (int index = 0; index < senders; index++) {
+            button.append("place p%2$d  transition t%1$d : p%1$d -> p%2$d  output event e%1$d = t%1$d\n"
+                    .formatted(index, index + 1));
+        }
+        StringBuilder line = new StringBuilder("configuration Line { instance button : Button\n");
+        for (int index = 0; index < motors; index++) {
+            line.append(
+                    "instance m%1$d : Motor  connect button.e%2$d -> m%1$d.start\n".formatted(index, index % senders));
+        }
+        ParsedModel parsed = parse(
+                button + "}" + line + "} firing " + firing
+                        + " module Motor { input required event start  place off = 1, running  transition go : off -> running on start }");
+        CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 2L * senders + 1, false, 5_000);
+
+        try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
+            PropertyResult verdict = verdict((Result.Complete)
+                    checker.check("line", () -> parsed, exploring).result().join());
+
+            assertThat(verdict.message())
+                    .endsWith(motors == 1 ? "for that case" : "(and " + (motors - 1) + " more like this)");
+            assertThat(replay(parsed, verdict.counterexample()).confirmed()).isTrue();
+        }
+    }
+
     private static Set<String> withLosses(ParsedModel parsed, Set<State> states) {
         Interpreter interpreter = new Interpreter(parsed.model());
         Set<String> names = new TreeSet<>();

@@ -1,6 +1,7 @@
 package org.reachline.states.encoding;
 
 import com.google.common.math.LongMath;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,8 @@ import org.reachline.states.encoding.structure.Structure;
 
 /**
  * Gives each place a number of tokens that the model explains: a bound that its arcs prove, or else the sum of all numbers
- * that are written beside it and the places that it is joined to, by arcs, events and {@code keep}. Not thread-safe.
+ * that are written beside it and the places that it is joined to, by arcs, events and {@code keep}. Batches of batches
+ * multiply, so that sum counts times each of those numbers but the largest. Not thread-safe.
  *
  * <p>Only finitely many states stay under the ceilings, so an unbounded task passes them. A bounded one seldom does.
  */
@@ -28,6 +30,9 @@ public final class Ceilings {
     /** By the least place of those that are joined. */
     private final long[] sums;
 
+    private final long[] largest;
+    private final long[] factors;
+
     private final Map<Integer, Structure> structures = new HashMap<>();
 
     public Ceilings(Nets nets) {
@@ -39,6 +44,9 @@ public final class Ceilings {
         }
         joined = new DisjointSets(firstPlaces[nets.size()]);
         sums = new long[firstPlaces[nets.size()]];
+        largest = new long[sums.length];
+        factors = new long[sums.length];
+        Arrays.fill(factors, 1);
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             joinPlaces(configuration);
         }
@@ -51,7 +59,8 @@ public final class Ceilings {
     public boolean explain(State state) {
         int configuration = state.configuration();
         for (int place = 0; place < state.marking().length; place++) {
-            if (state.marking()[place] - SLACK > sums[joined.leastWith(firstPlaces[configuration] + place)]
+            int least = joined.leastWith(firstPlaces[configuration] + place);
+            if (state.marking()[place] - SLACK > LongMath.saturatedMultiply(sums[least], factors[least])
                     && structureOf(configuration).bound(place) == Structure.UNKNOWN) {
                 return false;
             }
@@ -110,5 +119,7 @@ public final class Ceilings {
     private void add(int place, long number) {
         int least = joined.leastWith(place);
         sums[least] = LongMath.saturatedAdd(sums[least], number);
+        factors[least] = LongMath.saturatedMultiply(factors[least], Math.max(1, Math.min(largest[least], number)));
+        largest[least] = Math.max(largest[least], number);
     }
 }

@@ -36,7 +36,6 @@ final class CeilingsTest {
     }
 
     @Test
-    @KnownIssue(because = "numbers are added, and never multiplied", failsWith = "900 times 900 is explained")
     void aProductOfTwoNumbersIsExplainedThoughNoArcsBoundIt() {
         String model = """
                 module M { place raw, p
@@ -45,6 +44,22 @@ final class CeilingsTest {
                 configuration C { instance m : M }""";
         assertThat(explains(model, "m.p", 810_000))
                 .as("900 times 900 is explained")
+                .isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "numbers are added and multiplied, but never raised to a power",
+            failsWith = "20 doublings are explained")
+    void aPowerIsExplainedThoughNoArcsBoundIt() {
+        String model = """
+                module M { place rounds = 20, p = 1, q, doubling = 1, returning
+                  transition twice : p -> 2 * q when doubling  transition turn : doubling -> returning when not p
+                  transition back : q -> p when returning  transition again : returning + rounds -> doubling when not q }
+                configuration C { instance m : M }""";
+
+        assertThat(explains(model, "m.p", 1 << 20))
+                .as("20 doublings are explained")
                 .isTrue();
     }
 

@@ -126,6 +126,17 @@ public sealed interface StateFormula {
 
     /** An edge from the state fires one of some transitions, which are listed for each configuration. */
     record Fires(List<List<Integer>> transitions) implements StateFormula {
+        /** Takes at least one. */
+        public static Fires anyOf(List<Fires> some) {
+            return new Fires(IntStream.range(0, some.getFirst().transitions.size())
+                    .mapToObj(index -> some.stream()
+                            .flatMap(steps -> steps.transitions.get(index).stream())
+                            .distinct()
+                            .sorted()
+                            .toList())
+                    .toList());
+        }
+
         public boolean isEmpty() {
             return transitions.stream().allMatch(List::isEmpty);
         }

@@ -156,11 +156,9 @@ final class FormulaSets {
 
     /** Returns the states of a set in which no {@code fair} transition can fire. */
     int withoutFairSteps(int set) {
-        int left = set;
-        for (StateFormula.Fires steps : scope.fair()) {
-            left = algebra.difference(left, algebra.firing(steps));
-        }
-        return left;
+        return scope.fair().isEmpty()
+                ? set
+                : algebra.difference(set, algebra.firing(StateFormula.Fires.anyOf(scope.fair())));
     }
 
     /** Returns the cycles that fairness leaves. */

@@ -32,6 +32,11 @@ final class FairnessResolver {
 
     private final Model model;
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
+    private final LimitedTotal copies = new LimitedTotal(Limit.ASSUMPTIONS);
+
+    /** Counts each line in each configuration that has its transition. */
+    private final long occurrences;
+
     private final Map<String, Line> lines = new LinkedHashMap<>();
     private final List<Assumption> assumptions = new ArrayList<>();
 
@@ -63,6 +68,10 @@ final class FairnessResolver {
                                 model.configurations().get(configuration).name()));
                     }));
         }
+        occurrences = lines.values().stream()
+                .flatMap(line -> line.transitions().stream())
+                .mapToLong(List::size)
+                .sum();
     }
 
     private Line line(Declaration.Fairness declared, String prefix) {
@@ -77,6 +86,13 @@ final class FairnessResolver {
 
     List<Assumption> assumptions() {
         return assumptions;
+    }
+
+    /** Counts the lines once more, since a task judges and stores each claim with its own copy of them. */
+    void payFor(Property topLevel) {
+        if (topLevel.claim().scope().hasFairness()) {
+            copies.spend(occurrences, topLevel.location());
+        }
     }
 
     /** Returns the scope of a property of the whole graph. */

@@ -1,8 +1,10 @@
 package org.reachline.check.job;
 
 import com.google.common.collect.Streams;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
@@ -33,12 +36,18 @@ import org.reachline.semantics.warning.ZeroTimeCycles;
  * thread-safe.
  */
 final class Conclusion {
+    /** A larger part is not searched again for a warning that is not denied. */
+    private static final BigInteger MOST_STATES_FOR_A_WARNING = BigInteger.valueOf(100_000);
+
     private final ParsedModel parsed;
     private final BuiltInProperties properties;
     private final TaskPlan agenda;
     private final List<PartAnswer> answers;
     /** They are sought first, so that the result can be given in the little time that a job has past its limit. */
     private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
+
+    /** The configurations whose sample has no such cycle, and whose other states are not searched. */
+    private final Set<Integer> onlySampled = new HashSet<>();
 
     private final OpenFaults faults;
     private final LostEvents lostEvents;
@@ -95,11 +104,43 @@ final class Conclusion {
                             return sample.settles(index);
                         })
                         .orElse(false);
-                if (rules.denied().contains(Allowance.ZERO_TIME_CYCLE) && !settled) {
+                if (!settled && (deniesCycles() || isSmall(answer))) {
                     doubts.add(new UndecidedProperty(Allowance.ZERO_TIME_CYCLE, index));
+                } else if (!settled) {
+                    onlySampled.add(index);
                 }
             }
         }));
+    }
+
+    private boolean deniesCycles() {
+        return parsed.findingRules().denied().contains(Allowance.ZERO_TIME_CYCLE);
+    }
+
+    private static boolean isSmall(PartAnswer answer) {
+        return answer.shares().values().stream()
+                        .map(Share::states)
+                        .reduce(BigInteger.ZERO, BigInteger::add)
+                        .compareTo(MOST_STATES_FOR_A_WARNING)
+                <= 0;
+    }
+
+    /** Takes the doubts about a mere warning out of those that remain, since they must cost no verdict. */
+    private CycleSample cycles(Set<UndecidedProperty> remaining) {
+        Set<Integer> doubted = new HashSet<>(onlySampled);
+        remaining.removeIf(doubt ->
+                doubt.what() == Allowance.ZERO_TIME_CYCLE && !deniesCycles() && doubted.add(doubt.configuration()));
+        return new CycleSample() {
+            @Override
+            public Optional<List<Integer>> cycleIn(int configuration) {
+                return faults.cycleIn(configuration).or(() -> Optional.ofNullable(sampledCycles.get(configuration)));
+            }
+
+            @Override
+            public boolean leavesDoubt(int configuration) {
+                return doubted.contains(configuration);
+            }
+        };
     }
 
     /** Returns further questions, once each earlier one has been answered or given up. There are none when the result can be given. */
@@ -159,6 +200,7 @@ final class Conclusion {
                 fairPaths.verdicts(agenda.verdicts(answers, exchanged.verdicts()), agenda.routed(exchanged.verdicts()));
         List<Undecided> undecided = new ArrayList<>();
         Map<UndecidedProperty, String> remaining = new LinkedHashMap<>(faults.remaining());
+        CycleSample cycles = cycles(remaining.keySet());
         remaining.putAll(lostEvents.remaining());
         remaining.forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
         for (int index = 0; index < judged.size(); index++) {
@@ -174,7 +216,6 @@ final class Conclusion {
                         cause + "; " + remedy(property) + " to pass without it"));
             }
         }
-        CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));
         TraceRoom room = new TraceRoom();
         OwnProperties ownProperties = new OwnProperties(parsed.model(), judged, own, room);
         Supplier<List<PropertyResult>> losses = lostEvents.failures(room);

@@ -11,4 +11,9 @@ public interface CycleSample {
      * list is empty if the cycle is known only to exist.
      */
     Optional<List<Integer>> cycleIn(int configuration);
+
+    /** Whether the user should hear that a configuration may have such a cycle, though the sample has none. */
+    default boolean leavesDoubt(int configuration) {
+        return false;
+    }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -47,9 +48,23 @@ public final class ZeroTimeCycles {
                     .ifPresent(cycle -> cycles.computeIfAbsent(cycle, _ -> new ArrayList<>())
                             .add(configuration));
         }
-        return cycles.entrySet().stream()
-                .map(entry -> warning(entry.getKey(), entry.getValue()))
+        return Stream.concat(
+                        cycles.entrySet().stream().map(entry -> warning(entry.getKey(), entry.getValue())),
+                        entered.stream()
+                                .filter(sample::leavesDoubt)
+                                .map(model.configurations()::get)
+                                .map(ZeroTimeCycles::doubt))
                 .toList();
+    }
+
+    /** Its subject is not that of a cycle, so that one which a revision adds is still new. */
+    private static Warning doubt(Configuration net) {
+        return new Warning(
+                Warning.Kind.ZERO_TIME_CYCLE,
+                net.location(),
+                "a cycle that takes no time is not ruled out in %s, since only some states were searched for one; write 'deny zero_time_cycle' to have all searched"
+                        .formatted(net.name()),
+                List.of(new Warning.Subject("not ruled out", net.name())));
     }
 
     private static Warning warning(List<Transition> cycle, List<Configuration> nets) {

@@ -83,6 +83,24 @@ final class ConclusionTest {
     }
 
     @Test
+    void aCycleBeyondTheSampleIsWarnedOfOrElseSaidToBePossible() {
+        String text = LATE_CYCLE.replace("deny zero_time_cycle", "");
+        Result.Complete unsearched = checkWith(text, task -> {
+            if (!task.claims().isEmpty()) {
+                throw new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory");
+            }
+            return PlainExplorer.explore(task);
+        });
+
+        assertThat(check(text, EXPLORING).warnings()).asString().contains("o.go and o.back");
+        assertThat(check(text.replace("30000", "110000"), EXPLORING).warnings())
+                .asString()
+                .contains("not ruled out in A");
+        assertThat(unsearched.warnings()).asString().contains("not ruled out in A");
+        assertThat(unsearched.undecidedNames()).doesNotContain("zero_time_cycle in A");
+    }
+
+    @Test
     void aDeniedCycleIsRuledOutBeyondTheSample() {
         Result.Complete result = check("""
                 module Order { place todo = 30000, done, a, b = 1

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from typing import Iterator
+from typing import Iterable, Iterator
 
 # An operator and its operands, such as ("and", p, q), ("AG", p) or ("EU", p, q). The atoms are
 # ("name", PATH), ("compare", PATHS, SIGN, NUMBER), ("in", CONFIGURATION) and ("deadlock",).
+# That NUMBER may also be the name of a place, a parameter or a constant.
 Formula = tuple
 
 
@@ -41,6 +42,9 @@ class Property:
     after: int | None = None
     within: int | None = None
 
+    def paths(self) -> set[str]:
+        return paths(self.first) | paths(self.response)
+
 
 @dataclass
 class Instance:
@@ -67,6 +71,9 @@ class Block:
     fairness: list[tuple[str, str]] = field(default_factory=list)
     extends: str | None = None
     removed_properties: list[str] = field(default_factory=list)
+    removed_invariants: list[str] = field(default_factory=list)
+    removed_instances: list[str] = field(default_factory=list)
+    disconnected: list[tuple[str, str]] = field(default_factory=list)
 
 
 @dataclass
@@ -92,6 +99,17 @@ class Model:
     fairness: list[tuple[str, str]] = field(default_factory=list)
     # Pairs of the full name of a local or built-in property, and a configuration.
     allowed: list[tuple[str, str]] = field(default_factory=list)
+    denied: list[str] = field(default_factory=list)
+    # Each is a sum of numbers and other constants.
+    constants: dict[str, list[int | str]] = field(default_factory=dict)
+    # What `--set` gives.
+    settings: dict[str, int] = field(default_factory=dict)
+    queries: list[Property] = field(default_factory=list)
+
+    def number(self, term: int | str) -> int:
+        if isinstance(term, int):
+            return term
+        return self.settings[term] if term in self.settings else sum(map(self.number, self.constants[term]))
 
     def configuration(self, name: str) -> Block:
         """Returns a configuration with all that it inherits."""
@@ -100,11 +118,18 @@ class Model:
             return own
         base = self.configuration(own.extends)
         gone = own.removed_properties + [claim.name for claim in own.properties]
+
+        def stay(mentioned: Iterable[str]) -> bool:
+            return instances_of(mentioned).isdisjoint(own.removed_instances)
+
+        invariants = {n: f for n, f in base.invariants.items() if n not in own.removed_invariants and stay(paths(f))}
         return Block(
-            instances={**base.instances, **own.instances},
-            connections=base.connections + own.connections,
-            invariants={**base.invariants, **own.invariants},
-            properties=[claim for claim in base.properties if claim.name not in gone] + own.properties,
+            instances={**{n: part for n, part in base.instances.items() if stay([n])}, **own.instances},
+            connections=[ends for ends in base.connections if stay(ends) and ends not in own.disconnected]
+            + own.connections,
+            invariants={**invariants, **own.invariants},
+            properties=[claim for claim in base.properties if claim.name not in gone and stay(claim.paths())]
+            + own.properties,
         )
 
     def walk(self, block: Block, prefix: str = "", delay: int = 0) -> Iterator[tuple[str, Block, int]]:
@@ -114,6 +139,11 @@ class Model:
             yield from self.walk(self.modules[instance.module], f"{prefix}{name}.", instance.delay)
 
 
+def instances_of(mentioned: Iterable[str]) -> set[str]:
+    """Returns the top-level instances that some paths start with."""
+    return {path.partition(".")[0] for path in mentioned}
+
+
 def paths(formula: Formula | None) -> set[str]:
     """Returns the paths that a formula names."""
     if formula is None or formula[0] == "in":
@@ -121,16 +151,34 @@ def paths(formula: Formula | None) -> set[str]:
     if formula[0] in ("name", "live"):
         return {formula[1]}
     if formula[0] == "compare":
-        return set(formula[1])
+        return {*formula[1], formula[3]} if "." in str(formula[3]) else set(formula[1])
     return set().union(*map(paths, formula[1:]))
 
 
-def prefixed(prefix: str, formula: Formula | None) -> Formula | None:
-    """Returns a formula of an instance as it reads from the top level."""
+def prefixed(prefix: str, formula: Formula | None, hiding: dict[str, int | str] | None = None) -> Formula | None:
+    """Returns a formula of an instance as it reads from the top level. `hiding` has the names that are no constants there."""
     if formula is None:
         return None
     if formula[0] in ("name", "live"):
         return formula[0], prefix + formula[1]
     if formula[0] == "compare":
-        return "compare", tuple(prefix + path for path in formula[1]), *formula[2:]
-    return formula[0], *(prefixed(prefix, operand) for operand in formula[1:])
+        return (
+            "compare",
+            tuple(prefix + path for path in formula[1]),
+            formula[2],
+            (hiding or {}).get(formula[3], formula[3]),
+        )
+    return formula[0], *(prefixed(prefix, operand, hiding) for operand in formula[1:])
+
+
+def unordered(formula: Formula) -> Formula:
+    """Returns the same for formulas that differ only in the order within `and`, `or` and sums."""
+    kind = formula[0]
+    if kind == "compare":
+        return kind, tuple(sorted(formula[1])), *formula[2:]
+    if kind in ("name", "in"):
+        return formula
+    operands = [unordered(operand) for operand in formula[1:]]
+    if kind in ("and", "or"):
+        operands = sorted(term for part in operands for term in (part[1:] if part[0] == kind else [part]))
+    return kind, *operands

@@ -7,7 +7,7 @@ from dataclasses import replace
 from itertools import combinations
 from typing import NamedTuple
 
-from .model import Arc, Formula, Model, Property, Transition, paths, prefixed
+from .model import Arc, Formula, Model, Property, Transition, paths, prefixed, unordered
 
 SIGNS = {"<": operator.lt, "<=": operator.le, "==": operator.eq, "!=": operator.ne, ">=": operator.ge, ">": operator.gt}
 
@@ -33,6 +33,8 @@ class Net:
         self.basic_inputs: set[str] = set()
         self.invariants: dict[str, Formula] = {}
         self.properties: dict[str, Property] = {}
+        # The formulas of each local property as they are written, in a fixed order.
+        self.texts: dict[str, tuple] = {}
         self.fairness = set(model.fairness)
         self.connections: list[tuple[str, str]] = []
         self.write_out()
@@ -59,10 +61,14 @@ class Net:
             self.conditions.update({prefix + n: prefixed(prefix, f) for n, f in block.condition_outputs.items()})
             self.required += [prefix + port for port in block.required]
             self.basic_inputs.update(prefix + port for port in block.event_inputs if not block.instances)
-            self.invariants.update({prefix + n: prefixed(prefix, f) for n, f in block.invariants.items()})
+            hiding = {"delay": delay, **{place: prefix + place for place in block.places}} if prefix else {}
+            self.invariants.update({prefix + n: prefixed(prefix, f, hiding) for n, f in block.invariants.items()})
             for claim in block.properties:
                 if (prefix + claim.name, self.name) not in self.model.allowed:
-                    first, response = prefixed(prefix, claim.first), prefixed(prefix, claim.response)
+                    first, response = prefixed(prefix, claim.first, hiding), prefixed(prefix, claim.response, hiding)
+                    self.texts[prefix + claim.name] = unordered(claim.first), claim.response and unordered(
+                        claim.response
+                    )
                     self.properties[prefix + claim.name] = replace(claim, first=first, response=response)
             self.fairness.update((kind, prefix + path) for kind, path in block.fairness)
             self.connections += [(prefix + source, prefix + target) for source, target in block.connections]
@@ -97,7 +103,10 @@ class Net:
             return first in self.index and state.tokens[self.index[first]] > 0
         if kind == "compare":
             total = sum(state.tokens[self.index[place]] for place in first if place in self.index)
-            return SIGNS[others[0]](total, others[1])
+            sign, right = others
+            return SIGNS[sign](
+                total, state.tokens[self.index[right]] if right in self.index else self.model.number(right)
+            )
         if kind == "not":
             return not self.holds(first, state)
         left, right = self.holds(first, state), self.holds(others[0], state)

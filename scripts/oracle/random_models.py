@@ -199,11 +199,11 @@ def mirrored(formula: Formula) -> Formula:
     return (formula[0], formula[2], formula[1]) if formula[0] in ("and", "or") else formula
 
 
-def draw(seed: int) -> Model:
+def draw(seed: int, kind: type[Draw] = Draw) -> Model:
     """Draws until a model is small enough to list. Most of those that are tiny, or have a deadlock, are passed over."""
     random = Random(seed)
     while True:
-        model = Draw(random).model
+        model = kind(random).model
         try:
             graph = Graph(model)
         except TooLarge:

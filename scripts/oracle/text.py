@@ -46,10 +46,14 @@ def transition(rule: Transition) -> str:
     return f"{'anytime ' * rule.anytime}transition {rule.name} : {takes} -> {puts}{guard}{events}"
 
 
-def requirement(claim: Property) -> str:
+def query(claim: Property) -> str:
     response = clause("leads to", claim.response and formula(claim.response))
     bounds = clause("after", claim.after) + clause("within", claim.within)
-    return f"property {claim.name} : {formula(claim.first)}{response}{bounds}"
+    return f"{formula(claim.first)}{response}{bounds}"
+
+
+def requirement(claim: Property) -> str:
+    return f"property {claim.name} : {query(claim)}"
 
 
 def switch(number: int, rule: Switch) -> str:
@@ -68,6 +72,9 @@ def body(block: Block) -> Iterator[str]:
     yield from (f"instance {name} : {part.module}({part.delay})" for name, part in block.instances.items())
     yield from (f"connect {source} -> {target}" for source, target in block.connections)
     yield from (f"remove property {name}" for name in block.removed_properties)
+    yield from (f"remove invariant {name}" for name in block.removed_invariants)
+    yield from (f"remove {name}" for name in block.removed_instances)
+    yield from (f"disconnect {source} -> {target}" for source, target in block.disconnected)
     yield from (f"invariant {name} : {formula(test)}" for name, test in block.invariants.items())
     yield from map(requirement, block.properties)
     yield from map(" ".join, block.fairness)
@@ -85,4 +92,6 @@ def write(model: Model) -> str:
     lines += map(requirement, model.properties)
     lines += map(" ".join, model.fairness)
     lines += [f"allow {name} in {configuration}" for name, configuration in model.allowed]
+    lines += [f"deny {kind}" for kind in model.denied]
+    lines += [f"constant {name} = {' + '.join(map(str, terms))}" for name, terms in model.constants.items()]
     return "\n".join(lines) + "\n"

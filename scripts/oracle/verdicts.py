@@ -2,20 +2,19 @@
 
 from __future__ import annotations
 
-from typing import Iterator
+import re
 
+from . import built_in
 from .ctl import View
 from .graph import Graph
-from .model import Model, Property
-from .paths import before
+from .model import Formula, Model, Property
 from .waits import Waits
 from .warnings import KINDS, warnings
 
 # Keyed by the subject and what is said of it, such as ("a.cycle in C0", "least"). A fact that is None is left out.
 Facts = dict
 
-BUILT_IN = ("no_standstill", "no_time_lock", "every_target_entered", "no_event_lost", "fair_path_exists")
-NOT_JUDGED = ("keep_all_loses_nothing", "no_invariant_dropped")
+REFUSED = {("the model", "refused"): True}
 
 
 def title(name: str, configuration: str | None) -> str:
@@ -32,29 +31,38 @@ def judge(graph: Graph, name: str, claim: Property, configuration: str | None) -
     return {"holds": entries & view.states <= view.satisfying(claim.first)}
 
 
-def built_in_failures(graph: Graph) -> Iterator[str]:
-    whole = View(graph)
-    steps = [edge for edge in whole.edges if edge.step]
-    by_itself = []
-    for edge in steps:
-        rules = [graph.net(edge.source).transitions[path] for path in edge.step]
-        by_itself += [edge.source for rule in rules if not rule.on and not rule.anytime]
-    failing = {
-        "no_standstill": whole.states - whole.deadlocks - before(by_itself, whole.edges),
-        "no_time_lock": whole.states - before(graph.unhurried | graph.urgent, steps),
-        "no_event_lost": {edge.source for edge in steps if graph.net(edge.source).loses_event(edge.step)},
-    }
-    failures = {(name, graph.net(state).name) for name, states in failing.items() for state in states}
-    yield from (title(*failure) for failure in failures - set(graph.model.allowed))
-    if {rule.target for rule in graph.model.switches} - {state.configuration for state in graph.states}:
-        yield "every_target_entered"
-    if whole.always(whole.states) != whole.states:
-        yield "fair_path_exists"
+def compared(formula: Formula | None) -> set[str]:
+    if formula is None or formula[0] in ("name", "in", "live"):
+        return set()
+    return set(formula[1]) if formula[0] == "compare" else set().union(*map(compared, formula[1:]))
+
+
+def is_refused(graph: Graph, claim: Property) -> bool:
+    """Tells whether a name in a property of the top level does not fit in some configuration."""
+    nets = graph.nets.values()
+    steps = {path for net in nets for path in (*net.transitions, *net.events)}
+    places = {path for net in nets for path in net.declared}
+    conditions = {path for net in nets for path in net.conditions}
+    mixed = claim.first[0] != "live" and claim.paths() & steps & (places | conditions)
+    return bool(mixed or (compared(claim.first) | compared(claim.response)) & conditions)
+
+
+def answer(graph: Graph, query: Property) -> dict[str, object]:
+    """Returns the exit code of a query, and the fields of its answer."""
+    if is_refused(graph, query):
+        return {"exit": 2}
+    pathless = built_in.without_fair_path(graph, [query]) if built_in.heeds_fairness(query) else []
+    doubted = any(("fair_path_exists", graph.net(state).name) not in graph.model.allowed for state in pathless)
+    counts = not query.response and query.first[0] != "live"
+    said = {"states": len(View(graph).satisfying(query.first))} if counts else judge(graph, query.name, query, None)
+    return {"exit": 3 if doubted else 0, "reachable_states": len(graph.states), **said}
 
 
 def expected(model: Model) -> Facts:
     graph = Graph(model)
-    subjects = {failure: {"holds": False} for failure in built_in_failures(graph)}
+    if any(is_refused(graph, claim) for claim in model.properties):
+        return REFUSED
+    subjects = {title(*failure): {"holds": False} for failure in built_in.failures(graph)}
     subjects.update({claim.name: judge(graph, claim.name, claim, None) for claim in model.properties})
     for configuration, net in graph.nets.items():
         own = [number for number, state in enumerate(graph.states) if state.configuration == configuration]
@@ -67,23 +75,30 @@ def expected(model: Model) -> Facts:
             "deadlock": any(not graph.edges[number] for number in own),
             "violated": sorted(violated),
         }
+        if subjects[configuration]["deadlock"] and ("deadlock", configuration) in model.allowed:
+            subjects[configuration]["deadlock_allowed"] = True
         for name, claim in net.properties.items() if own else []:
             subjects[title(name, configuration)] = judge(graph, name, claim, configuration)
-    subjects.update({f"{kind} {name}": {"warned": True} for kind, names in warnings(graph).items() for name in names})
+    warned = warnings(graph)
+    subjects.update({f"{kind} {name}": {"warned": True} for kind, names in warned.items() for name in names})
+    subjects.update({kind: {"holds": not warned[kind]} for kind in model.denied})
     return facts(subjects)
 
 
 def reported(result: dict) -> Facts:
+    if result["status"] == "invalid" and re.search("is a step in|is a condition output", result["error"]):
+        return REFUSED
     if result["status"] != "complete":
         return {("the check", "error"): result.get("error", result["status"])}
     subjects = {share["name"]: share for share in result["configurations"]}
     subjects.update({entry["name"]: {"holds": "undecided"} for entry in result.get("undecided", [])})
     for entry in result["properties"]:
         name = entry["name"]
-        if name not in NOT_JUDGED and not (name in BUILT_IN and entry["holds"]):
+        if name in KINDS:
+            subjects[name] = entry
+        elif not (name in built_in.NAMES and entry["holds"]):
             for each in [entry, *entry.get("further", [])]:
-                whole_model = name in ("every_target_entered", "fair_path_exists")
-                subjects[title(name, None if whole_model else each.get("configuration"))] = each
+                subjects[title(name, each.get("configuration"))] = each
     for warning in result["warnings"]:
         kind = warning["kind"].lower()
         for subject in warning["subjects"] if kind in KINDS else []:
@@ -92,7 +107,7 @@ def reported(result: dict) -> Facts:
 
 
 def facts(subjects: dict[str, dict]) -> Facts:
-    fields = ("states", "edges", "deadlock", "violated", "holds", "value", "least", "warned")
+    fields = ("states", "edges", "deadlock", "deadlock_allowed", "violated", "holds", "value", "least", "warned")
     return {(name, key): said[key] for name, said in subjects.items() for key in fields if said.get(key) is not None}
 
 

@@ -6,7 +6,7 @@ from typing import Callable
 
 from .ctl import View
 from .graph import Edge, Graph
-from .model import Formula, Property, paths
+from .model import Formula, Property
 from .paths import after, before, fair_loops, loops, owed
 
 
@@ -18,27 +18,12 @@ def fires(graph: Graph, edge: Edge, side: Formula) -> bool:
     return bool(edge.step & graph.net(edge.source).drivers(side[1]))
 
 
-def unordered(formula: Formula) -> Formula:
-    """Returns the same for formulas that differ only in the order within `and`, `or` and sums."""
-    kind = formula[0]
-    if kind == "compare":
-        return kind, tuple(sorted(formula[1])), *formula[2:]
-    if kind in ("name", "in"):
-        return formula
-    operands = [unordered(operand) for operand in formula[1:]]
-    if kind in ("and", "or"):
-        operands = sorted(term for part in operands for term in (part[1:] if part[0] == kind else [part]))
-    return kind, *operands
-
-
 def carries_over(graph: Graph, name: str, edge: Edge) -> bool:
     """Tells whether a wait of the local property with this name outlasts a switch."""
     source, kept = graph.net(edge.source), graph.kept(edge.switch)
-    old, new = source.properties.get(name), graph.net(edge.target).properties.get(name)
-    if not (kept and old and old.response and new and new.response):
+    if not kept or name not in source.texts or source.texts[name] != graph.net(edge.target).texts.get(name):
         return False
-    same = all(unordered(a) == unordered(b) for a, b in ((old.first, new.first), (old.response, new.response)))
-    return same and all(source.places_behind(path) <= kept.keys() for path in paths(old.first) | paths(old.response))
+    return all(source.places_behind(path) <= kept.keys() for path in source.properties[name].paths())
 
 
 def times(starts: set[int], edges: list[Edge], best: Callable) -> dict[int, int]:
@@ -60,8 +45,13 @@ class Waits:
     def __init__(self, graph: Graph, name: str, claim: Property, configuration: str | None) -> None:
         self.graph, self.claim = graph, claim
         on_step = is_step(graph, claim.response)
-        views = [View(graph, other) for other in graph.nets] if configuration else [View(graph)]
-        answered = set() if on_step else set().union(*(view.satisfying(claim.response) for view in views))
+        readings = {None: claim}
+        if configuration:
+            text = graph.nets[configuration].texts[name]
+            readings = {net.name: net.properties[name] for net in graph.nets.values() if net.texts.get(name) == text}
+        answered = set().union(
+            *(View(graph, where).satisfying(own.response) for where, own in readings.items() if not on_step)
+        )
         starts, own_response = self.beginnings(View(graph, configuration))
         self.at_once = own_response or bool(starts & answered)
         self.starts = starts - answered

@@ -6,7 +6,7 @@ from typing import Iterator
 
 from .ctl import View
 from .graph import Graph
-from .model import Property
+from .model import Property, Switch, instances_of
 from .waits import fires, is_step
 
 KINDS = ("never_entered", "never_fires", "switch_only", "vacuous_property", "not_kept")
@@ -20,17 +20,25 @@ def is_vacuous(view: View, claim: Property) -> bool:
     return claim.first[0] == "AG" and claim.first[1][0] == "implies" and not view.satisfying(claim.first[1][1])
 
 
+def away_at(graph: Graph, rule: Switch) -> set[str]:
+    """Returns the instances that are away from their declared marking in some state in which a switch is open."""
+    source = graph.nets[rule.source]
+    states = [state for state in graph.states if state.configuration == rule.source and source.holds(rule.when, state)]
+    return instances_of(
+        place
+        for state in states
+        for (place, declared), tokens in zip(source.declared.items(), state.tokens)
+        if tokens != declared
+    )
+
+
 def not_kept(graph: Graph) -> Iterator[str]:
     for number, rule in enumerate(graph.model.switches):
-        source, target = graph.nets[rule.source], graph.nets[rule.target]
-        shared = {name for name, part in source.top.instances.items() if target.top.instances.get(name) == part}
-        for state in graph.states if rule.keep else []:
-            if state.configuration == rule.source and source.holds(rule.when, state):
-                away = [
-                    place for place, tokens in zip(source.declared, state.tokens) if tokens != source.declared[place]
-                ]
-                forgotten = {place.partition(".")[0] for place in away} & shared - set(rule.keep)
-                yield from (f"{name} at s{number}" for name in forgotten)
+        old, new = (graph.nets[name].top.instances for name in (rule.source, rule.target))
+        if rule.keep and ("not_kept", rule.source) not in graph.model.allowed:
+            yield from (
+                f"{name} at s{number}" for name in away_at(graph, rule) - set(rule.keep) if new.get(name) == old[name]
+            )
 
 
 def declarations(graph: Graph, configuration: str) -> dict[str, tuple[str, int]]:
@@ -42,15 +50,17 @@ def declarations(graph: Graph, configuration: str) -> dict[str, tuple[str, int]]
 def warnings(graph: Graph) -> dict[str, set[str]]:
     whole = View(graph)
     views = {name: View(graph, name) for name in {state.configuration for state in graph.states}}
-    claims = [(claim.name, claim, whole) for claim in graph.model.properties]
-    claims += [(*entry, view) for name, view in views.items() for entry in graph.nets[name].properties.items()]
-    meaningful = {name for name, claim, view in claims if not is_vacuous(view, claim)}
+    claims = [((claim.name, None), claim, whole) for claim in graph.model.properties]
+    for net, view in ((graph.nets[name], view) for name, view in views.items()):
+        claims += [((name, net.texts[name]), claim, view) for name, claim in net.properties.items()]
+    meaningful = {which for which, claim, view in claims if not is_vacuous(view, claim)}
     declared = {name: declarations(graph, name) for name in views}
     fired = {declared[name][path] for name, view in views.items() for edge in view.edges for path in edge.step}
-    return {
+    found = {
         "never_entered": graph.nets.keys() - views.keys(),
         "never_fires": {path for known in declared.values() for path, which in known.items() if which not in fired},
         "switch_only": {name for name, view in views.items() if view.deadlocks - whole.deadlocks - graph.urgent},
-        "vacuous_property": {name for name, _, _ in claims} - meaningful,
+        "vacuous_property": {which[0] for which, _, _ in claims if which not in meaningful},
         "not_kept": set(not_kept(graph)),
     }
+    return {kind: {name for name in names if (kind, name) not in graph.model.allowed} for kind, names in found.items()}

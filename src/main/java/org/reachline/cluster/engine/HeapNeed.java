@@ -2,8 +2,8 @@ package org.reachline.cluster.engine;
 
 import java.util.IdentityHashMap;
 import java.util.stream.IntStream;
-import org.reachline.model.ClaimScope;
 import java.util.stream.Stream;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
 import org.reachline.model.language.ParsedModel;
 
@@ -40,8 +40,12 @@ final class HeapNeed {
         parsed.properties().forEach(property -> uses.merge(property.claim().scope(), 1, Integer::sum));
         long[] counts = new long[parsed.model().configurations().size()];
         uses.keySet().removeIf(scope -> !scope.hasFairness());
-        uses.forEach((scope, claims) -> IntStream.range(0, counts.length).filter(scope::judges).forEach(index ->
-                counts[index] += claims * Stream.concat(scope.fair().stream(), scope.rare().stream()).filter(line -> !line.transitions().get(index).isEmpty()).count()));
+        uses.forEach((scope, claims) -> IntStream.range(0, counts.length)
+                .filter(scope::judges)
+                .forEach(index -> counts[index] += claims
+                        * Stream.concat(scope.fair().stream(), scope.rare().stream())
+                                .filter(line -> !line.transitions().get(index).isEmpty())
+                                .count()));
         return counts;
     }
 }

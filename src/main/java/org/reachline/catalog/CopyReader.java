@@ -58,7 +58,7 @@ final class CopyReader {
             throw new IOException("this member is still closing its copy");
         }
         List<Holding> found = running.isPresent()
-                ? List.of(new Holding(running.get().summary(), seat.roster().orElse(null)))
+                ? List.of(new Holding(running.get().summary(), seat.roster().orElse(null), false))
                 : copies.inspect(read.roster());
         return new CatalogRequest.Read.Reply(seat.pledge(), found);
     }

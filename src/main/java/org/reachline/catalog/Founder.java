@@ -139,8 +139,13 @@ final class Founder {
                 "Starting the catalog from {}'s copy, with the members {}",
                 holder.name(),
                 roster.group().names());
+        boolean gap = HistoryGaps.followsFrom(best.get(), roster, replies);
+        if (gap) {
+            LOG.warn(
+                    "The catalog was recovered, restored or copied, and may lack its last writes. All tokens have ended");
+        }
         var _ = new CatalogRequest.Start(
-                        new GroupId(serial, group), roster.knownBy(Set.of(certificate)), term, holder, best.get())
+                        new GroupId(serial, group), roster.knownBy(Set.of(certificate)), term, holder, best.get(), gap)
                 .sendToAll(transport, members, Census.TIMEOUT);
     }
 

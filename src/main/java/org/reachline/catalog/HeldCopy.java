@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
@@ -54,8 +55,8 @@ final class HeldCopy {
         return guessed;
     }
 
-    Holding as(CopySummary found) {
-        return new Holding(found, guessed ? null : label.roster());
+    Holding as(CopySummary found) throws IOException {
+        return new Holding(found, guessed ? null : label.roster(), found.intact() && new Birthmark(copy).isGenuine());
     }
 
     Salvage salvage() throws IOException {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
@@ -210,7 +211,8 @@ final class LocalCopyManager {
                             ? draft.snapshots().read()
                             : usable.getFirst().read().table();
             new Seed(start.position(), source.changedAtMillis(), equal ? own.fingerprints("") : loan.fingerprints(""))
-                    .writeTo(draft, own, loan::read);
+                    .writeTo(draft, own, loan::read, HistoryGaps.notesOf(start));
+            new Birthmark(draft).renew();
         });
         // Foundings may break for as long as other disks are full. One copy of the same contents keeps their rank.
         for (HeldCopy same :
@@ -230,13 +232,28 @@ final class LocalCopyManager {
 
     /** Makes a new current copy, and sets any other aside. */
     synchronized Copy create(CopyLabel label, CatalogFolder.Filling filling) throws IOException {
-        move(() -> folder.create(label, filling));
+        move(() -> folder.create(label, draft -> {
+            new Birthmark(draft).doubtIfAbsent();
+            filling.fill(draft);
+        }));
         return shelves.current().getFirst().copy();
     }
 
     synchronized void setAside(String reason) throws IOException {
         move(folder::setAside);
         LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
+    }
+
+    /** Notes that this member has caught up in a group. A full disk must not stop it for that. */
+    synchronized void vouchFor(GroupId group) {
+        try {
+            new Birthmark(currentOf(group)
+                            .orElseThrow(() -> new IOException("it has moved"))
+                            .copy())
+                    .renew();
+        } catch (IOException e) {
+            LOG.warn("This member's copy cannot be marked as complete: {}", e.toString());
+        }
     }
 
     /** Gives up the copies of a group in which this member has caught up. A group's history does not fork. */

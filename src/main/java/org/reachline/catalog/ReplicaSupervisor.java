@@ -246,6 +246,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (!replica.equals(caughtUp) && replica.hasCaughtUp()) {
             caughtUp = replica;
             lastTrouble = "";
+            copies.vouchFor(replica.group());
             LOG.info("This catalog member has caught up, and counts again");
             List<Peer> former = replica.read(table -> table.get(FORMER_MEMBERS_KEY))
                     .map(bytes -> Cbor.read(bytes, FormerMembers.class).peers())

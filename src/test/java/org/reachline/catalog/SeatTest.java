@@ -89,6 +89,6 @@ class SeatTest {
     private static CatalogRequest.Start start() {
         CopySummary source =
                 new CopySummary(GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0);
-        return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source);
+        return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source, false);
     }
 }

@@ -89,15 +89,19 @@ class TokensTest {
     }
 
     @Test
-    void aRevocationWinsWhenALaterDiskIsMergedIntoARestoredCatalog() throws Exception {
+    void aRestoreEndsAllTokensAndTheLaterDiskBringsNoneBack() throws Exception {
         int port = ReservedPorts.take(4);
         CommandRun.clusterUp(folder, 1, port).expect(0);
         run("token", "create", "ada", "-o", "./ada.json", OPERATOR).expect(0);
-        run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);
         stop();
         CommandRun.launch(folder, "cp", "-a", "cluster/node-1/catalog", "backup")
                 .expect(0);
         CommandRun.clusterUp(folder, 1, port).expect(0);
+        Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
+        String job = run("check", "./pusher.tnces", "--json", ADA)
+                .results()
+                .getFirst()
+                .job();
         run("token", "revoke", "ada", OPERATOR).expect(0);
         stop();
 
@@ -105,16 +109,17 @@ class TokensTest {
         Path later = Files.move(catalog, folder.resolve("later"));
         Files.move(folder.resolve("backup"), catalog);
         CommandRun.clusterUp(folder, 1, port).expect(0);
-        run("status", ADA).expect(0);
-
+        assertThat(run("status", ADA).expect(3).err()).contains("restore");
+        run("token", "create", "ada", "-o", "./again.json", OPERATOR).expect(0);
         Files.move(
                 later, Files.createDirectory(folder.resolve("cluster/node-2")).resolve("catalog"));
         CommandRun.clusterUp(folder, 2, port).expect(0);
-        while (run("status", ADA).exitCode() == 0) {
+
+        while (!run("status", OPERATOR).out().contains(job)) {
             Thread.sleep(200);
         }
         assertThat(run("status", ADA).expect(3).err()).contains("revoked");
-        run("status", BOB).expect(0);
+        run("status", "--cluster=./again.json").expect(0);
     }
 
     private void assertOnlyServesJobs(ClusterFile cluster, String token) throws Exception {

@@ -30,7 +30,7 @@ public record Seed(Position position, long changedAtMillis, SortedMap<String, Lo
      *
      * @param own is read from a snapshot whose files have proved sound
      */
-    public void writeTo(Copy draft, Table own, Lender lender) throws IOException {
+    public void writeTo(Copy draft, Table own, Lender lender, Map<String, byte[]> additions) throws IOException {
         SortedMap<String, Value> held = own.index().entries();
         SortedMap<String, Long> heldPrints = own.fingerprints("");
         Table table = draft.snapshots().newTable(position, changedAtMillis);
@@ -55,6 +55,7 @@ public record Seed(Position position, long changedAtMillis, SortedMap<String, Lo
             }
         }
         borrow(lacking, lender, table);
+        additions.forEach(table::put);
         TableSnapshot snapshot = draft.snapshots().write(table);
         draft.spareSnapshot().linkFrom(own.files().folder().resolveSibling(Copy.SPARE), snapshot.valueFiles());
     }

@@ -30,7 +30,7 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     }
 
     /** The last round of a founding: if still pledged, seed the group from a copy, and run from this term on. */
-    record Start(GroupId group, Roster roster, long term, Peer holder, CopySummary source)
+    record Start(GroupId group, Roster roster, long term, Peer holder, CopySummary source, boolean afterGap)
             implements CatalogRequest<Boolean> {
         public Position position() {
             return new Position(term, Position.SEED_INDEX);

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * A copy that a node offers to found a group on.
  *
  * @param madeUnder the list of members in its label, unless that is lost
+ * @param vouched whether it surely holds all that its node has acknowledged in its group
  */
-public record Holding(CopySummary copy, @Nullable Roster madeUnder) {
+public record Holding(CopySummary copy, @Nullable Roster madeUnder, boolean vouched) {
     /**
      * Leaves out the copies that others show to be a poor start. Those are merged afterwards, if they are this catalog's.
      *

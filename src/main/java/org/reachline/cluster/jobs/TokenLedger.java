@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.HistoryGaps;
 import org.reachline.cluster.OwnerNames;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 
@@ -23,8 +24,8 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
  * <p>A token counts only if it was made after every revocation of its owner. Of a grant and a revocation, the later names the earlier,
  * so clocks decide only between those of two catalogs that were merged.
  *
- * <p>No copy can show that a revocation never happened. So a grant never comes from a leftover copy, and lasts only while the
- * catalog has surely lost no write.
+ * <p>No copy can show that a revocation never happened. So a grant never comes from a leftover copy, and each of the
+ * {@link HistoryGaps} counts as a revocation of everyone.
  */
 public final class TokenLedger {
     /** The prefix of all keys. */
@@ -64,6 +65,7 @@ public final class TokenLedger {
         this.environment = environment;
         lead.scan(GRANT).forEach((key, record) -> grants.put(key, Records.read(record, Grant.class)));
         lead.scan(REVOCATION).forEach(this::noteRevocation);
+        HistoryGaps.of(lead).forEach(gap -> noteRevocation(gap, revocationOfEveryone()));
     }
 
     /** Returns the record that stands in for a revocation whose name cannot be read. */

@@ -1,0 +1,40 @@
+package org.reachline.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * The foundings at which the catalog may have lost acknowledged writes, as in a recovery or a restore. Each leaves a key in the
+ * table, for those who rely on a write not having happened.
+ */
+public final class HistoryGaps {
+    private static final String PREFIX = "catalog/gap/";
+
+    private HistoryGaps() {}
+
+    /** Names the gaps so far. */
+    public static Set<String> of(Catalog.Lead lead) {
+        return lead.sizes(PREFIX).keySet();
+    }
+
+    /** There is none if every majority of the members has one that vouches for its copy of the source's group. */
+    static boolean followsFrom(CopySummary source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        Predicate<Peer> vouches = member -> requireNonNull(replies.get(Group.addressOf(member))).copies().stream()
+                .anyMatch(held -> held.vouched() && held.copy().group().equals(source.group()));
+        boolean recovered = roster.recoveredUpTo() > 0 && source.group().serial() <= roster.recoveredUpTo();
+        return !source.wasNeverUsed() && (recovered || roster.group().hasMajority(vouches.negate()));
+    }
+
+    /** Returns what a group's seed holds beyond its source. */
+    static Map<String, byte[]> notesOf(CatalogRequest.Start start) {
+        return start.afterGap() ? Map.of(PREFIX + start.group().asUuid(), new byte[1]) : Map.of();
+    }
+}

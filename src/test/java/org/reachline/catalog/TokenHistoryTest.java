@@ -1,0 +1,35 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** For a long run, set {@code -Dreachline.histories.count}. */
+@Timeout(400)
+class TokenHistoryTest {
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Integer.getInteger("reachline.histories.count", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noRevokedTokenReturnsAndNoOtherEndsWhileTheCatalogHasLostNothing(long seed, @TempDir Path root)
+            throws Exception {
+        try (TokenHistory history = new TokenHistory(root, seed)) {
+            for (TokenHistory.Step step : history.plan()) {
+                history.take(step);
+
+                assertThat(history.admitted())
+                        .as("seed %d, after %s", seed, history.steps)
+                        .doesNotContainAnyElementsOf(history.revoked)
+                        .matches(admitted -> admitted.containsAll(history.promised), "has all of " + history.promised);
+            }
+            assertThat(history.clients.failures).isEmpty();
+        }
+    }
+}

@@ -46,6 +46,7 @@ import org.reachline.states.numbered.NumberedGraph;
  */
 public final class Node implements AutoCloseable {
     private static final String CATALOG_FOLDER = "catalog";
+    private static final String LOCK_FILE = "lock";
     private static final long POLL_MILLIS = 1_000;
     private static final long FAREWELL_MILLIS = 300;
 
@@ -65,6 +66,10 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeConfig config, Closer parts) throws IOException {
         this.parts = parts;
+        // Every node and every forming has left this file.
+        if (!Files.exists(config.data().resolve(LOCK_FILE))) {
+            CatalogMember.noteArrival(config.data().resolve(CATALOG_FOLDER));
+        }
         lock(config.data());
         Peer self = config.self();
         NettyTransport transport = own(new NettyTransport(
@@ -214,7 +219,7 @@ public final class Node implements AutoCloseable {
 
     private static FileChannel lockFile(Path data) throws IOException {
         Files.createDirectories(data);
-        return FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        return FileChannel.open(data.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     private <T extends AutoCloseable> T own(T part) {

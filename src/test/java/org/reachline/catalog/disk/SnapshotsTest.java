@@ -102,7 +102,8 @@ class SnapshotsTest {
         Table old = snapshots.read();
         assertThat(old.position()).isEqualTo(new Position(2, 9));
         Copy draft = new Copy(snapshots.folder().resolve("draft"));
-        new Seed(new Position(3, 1), old.changedAtMillis(), old.fingerprints("")).writeTo(draft, old, _ -> Map.of(), Map.of());
+        new Seed(new Position(3, 1), old.changedAtMillis(), old.fingerprints(""))
+                .writeTo(draft, old, _ -> Map.of(), Map.of());
         assertThat(draft.snapshots().open().snapshot().orElseThrow().valueFiles())
                 .hasSize(3);
         Table upgraded = draft.snapshots().open().table();
@@ -119,10 +120,15 @@ class SnapshotsTest {
         wanted.put("key" + VALUES, Table.fingerprint(value(VALUES)));
         List<String> borrowed = new ArrayList<>();
         Copy draft = new Copy(other);
-        new Seed(new Position(5, 1), 0, wanted).writeTo(draft, snapshots.read(), keys -> {
-            borrowed.addAll(keys);
-            return Map.of("key" + VALUES, value(VALUES));
-        }, Map.of());
+        new Seed(new Position(5, 1), 0, wanted)
+                .writeTo(
+                        draft,
+                        snapshots.read(),
+                        keys -> {
+                            borrowed.addAll(keys);
+                            return Map.of("key" + VALUES, value(VALUES));
+                        },
+                        Map.of());
         assertThat(borrowed).containsExactly("key" + VALUES);
         for (Path file : own.valueFiles()) {
             assertThat(Files.isSameFile(file, draft.snapshots().folder().resolve(file.getFileName())))

@@ -77,6 +77,10 @@ final class WorkerSession {
         channel.send(order);
     }
 
+    long heldCargoBytes() {
+        return channel.heldCargoBytes();
+    }
+
     void flush(Heartbeats pace, long nowMillis) {
         channel.flush(nowMillis, told.leaderMillis(), frame -> {
             told = pace;

@@ -204,7 +204,7 @@ final class WorkerSessions {
         latestByNode.put(node, number);
         byNumber.put(number, session);
         directory.ifPresent(known -> send(session, known));
-        scheduler.join(hello, order -> send(session, order));
+        scheduler.join(hello, order -> send(session, order), session::heldCargoBytes);
         LOG.info("Node {} joined (threads: {}, memory: {} MiB)", node, hello.threads(), hello.memoryBytes() >> 20);
     }
 

@@ -68,7 +68,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
         this.clockMillis = clockMillis;
         work = new HeldWork(engine, this, reports::add, () -> 0);
         scheduler = new Scheduler(lead(), new NodeLedger.Nodes(List.of(), List.of()));
-        scheduler.join(new Report.Hello(LocalExplorer.SELF, threads, memoryBytes, "", 0), orders::add);
+        scheduler.join(new Report.Hello(LocalExplorer.SELF, threads, memoryBytes, "", 0), orders::add, () -> 0);
         thread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         var _ = thread.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -18,12 +18,15 @@ public final class Channel<M extends SessionMessage> {
     private static final long ACKNOWLEDGE_MILLIS = 300;
 
     private static final int FRAME_CARGO_BYTES = 1 << 20;
+    /** Each frame on its way is a copy of its cargo, so no further message is sent while this much is. */
+    private static final int WINDOW_CARGO_BYTES = 16 << 20;
 
     private final long session;
     private final int windowMessages;
     private final List<M> unacknowledged = new ArrayList<>();
     private long acknowledged;
     private int inFlight;
+    private long heldCargoBytes;
     private long received;
     private long resendAtMillis;
     private long resendMillis = FIRST_RESEND_MILLIS;
@@ -43,6 +46,12 @@ public final class Channel<M extends SessionMessage> {
     /** Queues a message for the next {@link #flush}. */
     public void send(M message) {
         unacknowledged.add(message);
+        heldCargoBytes += message.cargoBytes();
+    }
+
+    /** Returns the cargo of the messages that are not yet acknowledged. */
+    public long heldCargoBytes() {
+        return heldCargoBytes;
     }
 
     /** Takes a frame of this session, and returns those of its messages that are next in order. */
@@ -52,7 +61,9 @@ public final class Channel<M extends SessionMessage> {
         }
         int arrived = (int) (frame.received() - acknowledged);
         if (arrived > 0) {
-            unacknowledged.subList(0, arrived).clear();
+            List<M> delivered = unacknowledged.subList(0, arrived);
+            delivered.forEach(message -> heldCargoBytes -= message.cargoBytes());
+            delivered.clear();
             acknowledged += arrived;
             inFlight = Math.max(0, inFlight - arrived);
             resendMillis = FIRST_RESEND_MILLIS;
@@ -60,7 +71,8 @@ public final class Channel<M extends SessionMessage> {
         }
         List<R> messages = frame.messages();
         if (!messages.isEmpty()) {
-            acknowledgeAtMillis = Math.min(acknowledgeAtMillis, nowMillis + ACKNOWLEDGE_MILLIS);
+            acknowledgeAtMillis =
+                    Math.min(acknowledgeAtMillis, nowMillis + (isFull(messages) ? 0 : ACKNOWLEDGE_MILLIS));
         }
         long known = received - frame.first();
         if (known < 0 || known >= messages.size()) {
@@ -79,7 +91,7 @@ public final class Channel<M extends SessionMessage> {
         if (inFlight == 0) {
             resendAtMillis = nowMillis + resendMillis;
         }
-        int sendable = Math.min(unacknowledged.size(), windowMessages);
+        int sendable = sendable();
         while (inFlight < sendable || nowMillis >= Math.min(acknowledgeAtMillis, spokeMillis + heartbeatMillis)) {
             int first = inFlight;
             for (int cargo = 0; inFlight < sendable && cargo < FRAME_CARGO_BYTES; inFlight++) {
@@ -90,5 +102,18 @@ public final class Channel<M extends SessionMessage> {
             List<M> messages = List.copyOf(unacknowledged.subList(first, inFlight));
             out.accept(new SessionFrame<>(session, received, acknowledged + first, messages));
         }
+    }
+
+    private int sendable() {
+        int most = Math.min(unacknowledged.size(), windowMessages);
+        int count = heldCargoBytes < WINDOW_CARGO_BYTES ? most : 0;
+        for (long cargo = 0; count < most && cargo < WINDOW_CARGO_BYTES; count++) {
+            cargo += unacknowledged.get(count).cargoBytes();
+        }
+        return count;
+    }
+
+    private static boolean isFull(List<? extends SessionMessage> frame) {
+        return frame.stream().mapToLong(SessionMessage::cargoBytes).sum() >= FRAME_CARGO_BYTES;
     }
 }

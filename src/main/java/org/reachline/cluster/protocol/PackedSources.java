@@ -157,7 +157,8 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
         return plainBytes() <= SMALL_PLAIN_BYTES;
     }
 
-    private long plainBytes() {
+    /** Returns what the parts at hand hold when they are unpacked. */
+    public long plainBytes() {
         return parts.stream()
                 .flatMap(part -> Stream.ofNullable(part.content()))
                 .mapToLong(content -> Math.clamp(content.plainSize(), 0, Integer.MAX_VALUE))

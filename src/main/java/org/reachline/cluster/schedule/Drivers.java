@@ -24,6 +24,7 @@ import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.DriverId;
+import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.CheckOptions;
 import org.slf4j.Logger;
@@ -59,6 +60,9 @@ final class Drivers {
 
     private static final int TIME_LIMIT_PER_GRACE = 12;
 
+    /** The leader holds a job's files until its node has them. With this much on its way, further jobs wait. */
+    private static final long MOST_UNDELIVERED_BYTES = 48 << 20;
+
     /** A job that awaits no task ends only by its driver, so after this long a silence that is asked whether it is still there. */
     private static final long ROLL_CALL_MILLIS = 30_000;
 
@@ -83,6 +87,8 @@ final class Drivers {
     private final Map<WorkerHost, Long> reservedUntilMillis = new HashMap<>();
     private int undriven;
     private long lastNumber;
+    /** Is up to date during a dispatch. */
+    private long undeliveredBytes;
 
     Drivers(Lead lead, Fleet fleet, KeptReplies replies) {
         this.fleet = fleet;
@@ -161,6 +167,8 @@ final class Drivers {
         }
         List<WorkerHost> usable = new ArrayList<>(candidates.get());
         reservedUntilMillis.keySet().forEach(usable::remove);
+        undeliveredBytes =
+                fleet.all().stream().mapToLong(WorkerHost::undeliveredBytes).sum();
         seatInTurn(usable, free);
         seatExpressJobs(usable, free);
     }
@@ -169,6 +177,7 @@ final class Drivers {
         Set<ScheduledJob> passedOver = new HashSet<>();
         for (ScheduledJob job;
                 !usable.isEmpty()
+                        && undeliveredBytes < MOST_UNDELIVERED_BYTES
                         && (job = next(free.and(one -> !passedOver.contains(one)))
                                         .orElse(null))
                                 != null; ) {
@@ -209,6 +218,8 @@ final class Drivers {
                     .map(Drivers::leastBusy)
                     .filter(host ->
                             host.driven.size() < (EXPRESS_OVERBOOKING + (isSmall(job) ? 1 : 0)) * mostJobs(host))
+                    .filter(host -> isSmall(job)
+                            || (undeliveredBytes < MOST_UNDELIVERED_BYTES && host.hasRoomForFiles(EXPRESS_OVERBOOKING)))
                     .ifPresent(host -> {
                         host.onExtraSeats.add(job);
                         drive(job, host);
@@ -227,8 +238,11 @@ final class Drivers {
         lastNumber = Math.max(lastNumber, numbering.first()) + 1;
         assign(job, host, lastNumber);
         JobRecord record = job.entry.job();
-        host.send(
-                new LeaderOrder.Drive(job.driverId(), ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
+        JobSpec spec = ledger.spec(record);
+        undeliveredBytes += spec.size();
+        job.fileBytes = spec.size() + spec.sources().plainBytes();
+        host.fileBytes += job.fileBytes;
+        host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job)));
     }
 
     /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
@@ -358,9 +372,14 @@ final class Drivers {
     /** Returns the one of these nodes that is to drive a job. If all are full, a job that only waits may make room. */
     private Optional<WorkerHost> seatFor(ScheduledJob job, List<WorkerHost> hosts) {
         DriverFailures failed = failures.get(job);
-        WorkerHost best = failed == null ? leastBusy(hosts) : Collections.min(hosts, failed.bestFirst());
-        if (best.driven.size() - best.onExtraSeats.size() < (job.owner.startedJobs() == 0 ? 2 : 1) * mostJobs(best)) {
-            return Optional.of(best);
+        int overbooking = job.owner.startedJobs() == 0 ? 2 : 1;
+        List<WorkerHost> roomy =
+                hosts.stream().filter(host -> host.hasRoomForFiles(overbooking)).toList();
+        if (!roomy.isEmpty()) {
+            WorkerHost best = failed == null ? leastBusy(roomy) : Collections.min(roomy, failed.bestFirst());
+            if (best.driven.size() - best.onExtraSeats.size() < overbooking * mostJobs(best)) {
+                return Optional.of(best);
+            }
         }
         return parking.yielder(job, hosts, environment.nowMillis()).map(yielder -> {
             WorkerHost host = drop(yielder);
@@ -388,6 +407,8 @@ final class Drivers {
     private void unassign(ScheduledJob job, WorkerHost host) {
         job.owner.drivenJobs--;
         job.driver = null;
+        host.fileBytes -= job.fileBytes;
+        job.fileBytes = 0;
         host.driven.remove(job);
         host.onExtraSeats.remove(job);
         requeue(job);

@@ -39,6 +39,9 @@ final class ScheduledJob {
 
     long drivenAtMillis;
 
+    /** What its files take on its node. It is 0 for a driver that an earlier leader has chosen. */
+    long fileBytes;
+
     /** When its node was last asked whether it still drives it. */
     long calledAtMillis;
 

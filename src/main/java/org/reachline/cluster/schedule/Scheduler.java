@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
@@ -109,8 +110,9 @@ public final class Scheduler {
         return driver;
     }
 
-    public void join(Report.Hello hello, Consumer<LeaderOrder> orders) {
-        fleet.add(new WorkerHost(hello, orders));
+    /** {@code undeliveredBytes} gives the cargo of the orders that the worker has not yet acknowledged. */
+    public void join(Report.Hello hello, Consumer<LeaderOrder> orders, LongSupplier undeliveredBytes) {
+        fleet.add(new WorkerHost(hello, orders, undeliveredBytes));
         takeover.joined(now());
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.NodeSpeed;
@@ -20,8 +21,14 @@ final class WorkerHost {
     /** With less free disk than this a node cannot be trusted with a checkpoint. */
     private static final long LEAST_DISK_BYTES = 64 << 20;
 
+    /** A node's heap has room for the files of its jobs beyond its memory: this much, and a part of that memory. */
+    private static final long LEAST_ROOM_FOR_FILES = 96 << 20;
+
+    private static final int MEMORY_PER_ROOM_FOR_FILES = 16;
+
     private final Report.Hello hello;
     private final Consumer<LeaderOrder> orders;
+    private final LongSupplier undeliveredBytes;
 
     /** The attempts that it has a part in, and the threads of each. */
     final Map<Attempt, Integer> attempts = new LinkedHashMap<>();
@@ -32,6 +39,8 @@ final class WorkerHost {
 
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
+    /** What the files of the driven jobs take, packed and unpacked. */
+    long fileBytes;
 
     /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
@@ -49,7 +58,8 @@ final class WorkerHost {
     /** What its process has said of its end. */
     Optional<Packet.Farewell> farewell = Optional.empty();
 
-    WorkerHost(Report.Hello hello, Consumer<LeaderOrder> orders) {
+    WorkerHost(Report.Hello hello, Consumer<LeaderOrder> orders, LongSupplier undeliveredBytes) {
+        this.undeliveredBytes = undeliveredBytes;
         this.hello = hello;
         this.orders = orders;
     }
@@ -150,6 +160,14 @@ final class WorkerHost {
 
     boolean diskHangs() {
         return vitals.freeDiskBytes() == Vitals.DISK_HANGS;
+    }
+
+    long undeliveredBytes() {
+        return undeliveredBytes.getAsLong();
+    }
+
+    boolean hasRoomForFiles(int overbooking) {
+        return fileBytes < overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES);
     }
 
     void send(LeaderOrder order) {

@@ -2,11 +2,14 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 
 /** To wait for a driver's seat costs a job time, but not its answer. */
@@ -22,6 +25,36 @@ class BusyDriversTest {
     @KnownIssue(because = "a driver that is at work gives its seat to nobody", failsWith = "to be less than: 25000L")
     void aJobThatWaitsForASeatEndsAtItsTimeLimit() {
         assertThat(limitedJobAmongSlowOnes().tookMillis()).isLessThan(25_000);
+    }
+
+    @Test
+    void theLeaderHandsOutLargeModelsAFewAtATimeAndAsFarAsTheyFit() {
+        Simulation cluster = Simulation.settled(1);
+        cluster.paddingBytes = 4 << 20;
+        cluster.noisyPadding = true;
+        cluster.readingMillis = 600_000;
+        IntStream.range(0, 70).forEach(_ -> cluster.submit("ann", CheckOptions.DEFAULT, List.of()));
+        cluster.time.pass(3_000);
+        Multiset<Long> sentAtMillis = HashMultiset.create();
+        cluster.tampering = order -> {
+            sentAtMillis.add(cluster.time.nowMillis(), order.cargoBytes());
+            return order;
+        };
+        List<SimulatedNode> workers = IntStream.range(1, 3)
+                .mapToObj(id -> cluster.addNode(new Peer("worker-" + id, "host", id, "machine"), 16))
+                .toList();
+        for (SimulatedNode worker : workers) {
+            worker.extraMemoryBytes = (256 << 20) - worker.memoryBytes();
+            worker.restart();
+        }
+
+        cluster.time.pass(10_000);
+
+        assertThat(sentAtMillis.entrySet()).allMatch(moment -> moment.getCount() < 64 << 20);
+        assertThat(workers).allSatisfy(worker -> assertThat(worker.drives).isBetween(10, 15));
+        cluster.readingMillis = 0;
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.finish(60_000);
     }
 
     private static SimulatedClient limitedJobAmongSlowOnes() {

@@ -40,7 +40,7 @@ final class SimulatedClient {
         this.tasks = tasks;
         Map<String, byte[]> files = simulation.paddingBytes == 0
                 ? Map.of("main", Cbor.write(tasks))
-                : Map.of("main", Cbor.write(tasks), "padding", new byte[simulation.paddingBytes]);
+                : Map.of("main", Cbor.write(tasks), "padding", simulation.padding());
         job = JobSpec.of(new Submission(key, owner, key, new Sources("main", files), options));
         submittedMillis = simulation.time.nowMillis();
         poll();

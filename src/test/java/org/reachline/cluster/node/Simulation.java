@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
@@ -54,6 +55,8 @@ final class Simulation {
 
     /** How much text the models of later jobs have beside their tasks. A large one gets no extra seat as a short job. */
     int paddingBytes;
+    /** Whether that text cannot be compressed. */
+    boolean noisyPadding;
 
     /** Whether drivers ask for tasks that they will not need. One that finds other answers in the store knows better. */
     boolean speculating = true;
@@ -124,6 +127,14 @@ final class Simulation {
     SimulatedClient submit(String owner, CheckOptions options, List<SimulatedTask> tasks) {
         clients.add(new SimulatedClient(this, "job-" + clients.size(), owner, options, tasks));
         return clients.getLast();
+    }
+
+    byte[] padding() {
+        byte[] padding = new byte[paddingBytes];
+        if (noisyPadding) {
+            new SplittableRandom(0).nextBytes(padding);
+        }
+        return padding;
     }
 
     boolean isCut(SimulatedNode from, SimulatedNode to) {

@@ -114,12 +114,7 @@ final class ExportCommand implements Callable<Integer> {
         checkArgument(
                 constants.values().isEmpty() || job == null, "a job's constants are fixed, so --set needs a MODEL");
         checkArgument((model == null) != (job == null), "give either a MODEL or --job ID");
-        try (ExportOutputs outputs = new ExportOutputs(
-                        format != null ? format : ExportOutputs.Format.byExtensionOf(output),
-                        output,
-                        part == null ? ExportPart.ALL : ExportPart.parse(part),
-                        markings,
-                        InputFiles.NONE.and(model).and(venue.connection()));
+        try (ExportOutputs outputs = Interruption.call(deadline(options, 0), this::openOutputs);
                 GraphVenue graphs = new GraphVenue(venue, options.reuse())) {
             checkArgument(
                     !json || !outputs.useStandardOutput(),
@@ -135,10 +130,25 @@ final class ExportCommand implements Callable<Integer> {
                 return checked.result() instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(checked.result());
             }
             String summary = Interruption.call(
-                    deadline(options, complete),
+                    deadline(options, complete.work().seconds()),
                     () -> write(checked.sources().get(), complete, graphs, options, outputs));
             err().println(Printable.line(output + ": " + summary));
             return ExitCode.CLEAN;
+        }
+    }
+
+    private ExportOutputs openOutputs() {
+        try {
+            return new ExportOutputs(
+                    format != null ? format : ExportOutputs.Format.byExtensionOf(output),
+                    output,
+                    part == null ? ExportPart.ALL : ExportPart.parse(part),
+                    markings,
+                    InputFiles.NONE.and(model).and(venue.connection()));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        } catch (CancellationException _) {
+            throw new NoVerdictException(NoVerdictException.Reason.CANCELLED, "the time limit has passed, and nobody reads the output's pipe");
         }
     }
 
@@ -161,13 +171,13 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     /** The writing has what a check on this machine has left of the time limit, and all of it after one on a cluster. */
-    private BooleanSupplier deadline(CheckOptions options, Result.Complete result) {
+    private BooleanSupplier deadline(CheckOptions options, double checkSeconds) {
         long limitMillis = options.timeLimitMillis();
         if (limitMillis == 0) {
             return () -> false;
         }
         long spentMillis =
-                venue.connection().isGiven() ? 0 : Math.round(result.work().seconds() * 1000);
+                venue.connection().isGiven() ? 0 : Math.round(checkSeconds * 1000);
         return Interruption.after(Duration.ofMillis(Math.max(limitMillis - spentMillis, LEAST_WRITING_MILLIS)));
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -51,6 +52,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Numbers go into models, names and keys, where the digits of another script would be wrong.
+        Locale.setDefault(Locale.ROOT);
         ThreadFailures.haltOnDeath(ExitCode.NO_VERDICT);
         // The JDK ends a TLS handshake that names a host with an underscore. Nodes have one certificate, and need no
         // name.

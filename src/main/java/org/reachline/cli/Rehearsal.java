@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import java.util.Locale;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -41,6 +42,7 @@ public final class Rehearsal {
 
     /** Takes the role, and a folder that the caller deletes. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
+        Locale.setDefault(Locale.ROOT);
         Rehearsal rehearsal = new Rehearsal(Path.of(arguments[1]));
         Preloading.start(arguments[0]);
         switch (arguments[0]) {

@@ -45,7 +45,7 @@ public final class Composer {
                     "composition does not handle an anytime transition with a finite interval; use --method explore");
         }
         try {
-            return new VariableOrderRace(task, workshop, budget, known).run();
+            return new VariableOrderRace(task, workshop.forAnotherTask(), budget, known).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.testing.DuckDb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -356,6 +357,49 @@ class LauncherTest {
         } finally {
             reachline("cluster", "down", "--data", "alone").expect(0);
         }
+    }
+
+    @Test
+    void aLocaleWithDigitsOfItsOwnChangesNothing() throws Exception {
+        List<String> persian = List.of("env", "REACHLINE_JAVA_OPTIONS=-Duser.language=fa -Duser.country=IR", "./reachline");
+
+        String model = launch(persian, "generate", "deep", "--levels", 20, "-o", "persian").expect(0).out().strip();
+
+        assertThat(launch(persian, "check", "--json", "--threads=1", model, pusher).results()).extracting(Result::status).containsOnly(Status.COMPLETE);
+    }
+
+    @Test
+    void aDamagedStartCacheIsNeverUsedAndIsMadeAgain() throws Exception {
+        // This JVM only writes the caches that it is asked for, and says which it is given.
+        String script = """
+                mkdir -p damaged/jdk/bin && cd damaged && cp -r "../installed here"/{reachline,scripts} . && ln -s "../installed here/lib" .
+                export OMP_NUM_THREADS=2 REACHLINE_START_CACHE=on
+                echo "echo '$PWD/jdk'" >scripts/find-jdk && touch jdk/release
+                cat >jdk/bin/java <<'END'
+                #!/usr/bin/env bash
+                for word; do
+                  [[ $word == -XX:AOTCache=* ]] || continue
+                  if [[ $* == *AOTMode=create* ]]; then echo -n sound >"${word#*=}"; else cat "${word#*=}"; fi
+                done
+                echo .
+                END
+                chmod +x jdk/bin/java
+                ./reachline check; echo -n sounD >cache/*/local.aot; ./reachline check; ./reachline check
+                """;
+
+        assertThat(CommandRun.launch(folder, "bash", "-c", script).out().lines()).containsExactly("sound.", ".", "sound.");
+    }
+
+    @Test
+    void theStepsOfAnExportNeedNotFitIntoTheHeap() throws Exception {
+        String sensors = IntStream.range(0, 17).mapToObj(n -> "instance " + "sensor".repeat(10) + n + " : Sensor").collect(Collectors.joining("\n"));
+        Path model = Files.writeString(folder.resolve("sensors.tnces"),
+                "firing concurrent  module Sensor { place idle = 1  transition poll : idle -> idle } configuration C { " + sensors + " }");
+
+        launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx300m", "./reachline"), "export", model, "-o", "sensors.parquet", "--threads=1", "--memory=64m").expect(0);
+
+        assertThat(DuckDb.query(folder.resolve("sensors.parquet"), "select count(*), count(distinct label) from edges join steps using (step)"))
+                .containsExactly("131071|131071");
     }
 
     private static void kill(String name) throws Exception {

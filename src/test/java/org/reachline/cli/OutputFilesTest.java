@@ -1,5 +1,9 @@
 package org.reachline.cli;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -192,6 +196,19 @@ class OutputFilesTest {
                 }
             }
             export.get();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anExportIntoAPipeThatNobodyReadsEndsAtItsTimeLimit(boolean opened) throws Exception {
+        Path model = write("m.tnces", "module M { place a = 99, b  transition t : a -> b } configuration C { instance x : M  instance y : M }");
+        Path pipe = folder.resolve("unread.aut");
+        CommandRun.launch(folder, "mkfifo", pipe).expect(0);
+
+        try (FileChannel _ = opened ? FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE) : null) {
+            assertThat(local("export", model, "-o", pipe, "--time-limit=3").expect(3).err()).contains("time limit");
         }
     }
 

@@ -130,9 +130,9 @@ class ComposerCostTest {
             }
 
             @Override
-            public void put(byte[] key, byte[] space) {
+public boolean put(byte[] key, byte[] space) {
                 pollsBeforeSpace.add(polls.get());
-            }
+return true;}
         };
         new Composer(spaces, new MemoryPool(PLENTY_BYTES)).compose(Task.of(model), _ -> polls.incrementAndGet());
         assertThat(pollsBeforeSpace.getFirst()).isGreaterThan(10);

@@ -112,7 +112,7 @@ final class StoredResults implements AutoCloseable {
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */
     Map<String, Long> unseenModules(Map<String, Long> hashesByPath) {
         Set<Long> unseen = new HashSet<>(hashesByPath.values());
-        unseen.removeIf(hash -> store.get(moduleKey(hash)).isPresent());
+        unseen.removeIf(hash -> store.wasPut(moduleKey(hash)));
         return Maps.filterValues(hashesByPath, unseen::contains);
     }
 

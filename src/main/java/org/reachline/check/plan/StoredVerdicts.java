@@ -33,7 +33,6 @@ final class StoredVerdicts {
     private static final int MOST_OLD_ENTRIES = 2_048;
 
     private final WriteBehind store;
-    private final Striped<Lock> adding = Striped.lock(16);
 
     /**
      * A verdict, in the indexes of the dynamics' canonical form.
@@ -97,13 +96,7 @@ final class StoredVerdicts {
                 entries.add(Entry.of(key.question(), claim, key.toStore().apply(verdict)));
             }
         });
-        Lock lock = adding.get(Arrays.hashCode(dynamics.bytes()));
-        lock.lock();
-        try {
-            store.put(key(dynamics), Cbor.write(new Entries(followedBy(entries, read(dynamics)))));
-        } finally {
-            lock.unlock();
-        }
+        store.update(key(dynamics), stored -> Cbor.write(new Entries(followedBy(entries, entriesOf(stored)))));
     }
 
     private static List<Entry> followedBy(List<Entry> fresh, List<Entry> old) {
@@ -127,7 +120,11 @@ final class StoredVerdicts {
     }
 
     private List<Entry> read(TaskDynamics dynamics) {
-        return store.getLatest(key(dynamics))
+        return entriesOf(store.getLatest(key(dynamics)));
+    }
+
+    private static List<Entry> entriesOf(Optional<byte[]> stored) {
+        return stored
                 .map(bytes -> Cbor.read(bytes, Entries.class).entries())
                 .orElse(List.of());
     }

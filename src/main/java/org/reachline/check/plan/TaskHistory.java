@@ -81,12 +81,18 @@ final class TaskHistory implements AutoCloseable {
     }
 
     private void add(Entry entry) {
-        List<Entry> entries = new ArrayList<>(read(entry.profile()));
-        if (entries.size() >= MOST_RECORDS) {
-            entries.remove(mostDispensable(entries));
-        }
-        entries.add(entry);
-        store.put(key(entry.profile()), Cbor.write(new Entries(entries)));
+        store.update(key(entry.profile()), stored -> {
+            List<Entry> entries = new ArrayList<>(OptionalWork.attempt(WHAT, () -> stored.map(TaskHistory::entriesOf)).orElse(List.of()));
+            if (entries.size() >= MOST_RECORDS) {
+                entries.remove(mostDispensable(entries));
+            }
+            entries.add(entry);
+            return Cbor.write(new Entries(entries));
+        });
+    }
+
+    private static List<Entry> entriesOf(byte[] stored) {
+        return Cbor.read(stored, Entries.class).entries();
     }
 
     /** Returns the oldest entry that a later one of its line outdates, so that a busy line evicts no quiet one. */
@@ -105,7 +111,7 @@ final class TaskHistory implements AutoCloseable {
         return OptionalWork.attempt(
                         WHAT,
                         () -> store.getLatest(key(profile))
-                                .map(bytes -> Cbor.read(bytes, Entries.class).entries()))
+                                .map(TaskHistory::entriesOf))
                 .orElse(List.of());
     }
 

@@ -1,10 +1,19 @@
 package org.reachline.check.plan;
 
+import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ImmutableList;
+import org.reachline.model.Switch;
+import java.util.stream.IntStream;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
@@ -52,15 +61,20 @@ public final class WholeGraphs implements GraphShelf {
                 .map(manifest -> restore(manifest, dynamics.numbering(), own -> own));
     }
 
-    /** Publishes a model's graph, if each of the tasks that cover it has one. */
-    public void join(Model model, List<CoveringTask> cover) {
+    /** Whether a task's graph is there with all its parts. */
+    boolean holds(Task task) {
+        return of(task).filter(store::holds).isPresent();
+    }
+
+    /** Publishes a model's graph, if each of the tasks that cover it has one. Returns whether it has. */
+    public boolean join(Model model, List<CoveringTask> cover) {
         List<GraphManifest.Section> sections = new ArrayList<>();
         int owners = 0;
         for (CoveringTask task : cover) {
             Optional<GraphManifest> own =
                     of(CanonicalTask.decode(task.canonical().bytes()));
             if (own.isEmpty()) {
-                return;
+                return false;
             }
             owners += own.orElseThrow().owners();
             sections.addAll(restore(own.orElseThrow(), task.canonical().numbering(), task.configurations()::get)
@@ -68,11 +82,27 @@ public final class WholeGraphs implements GraphShelf {
         }
         sections.sort(Comparator.comparingInt(GraphManifest.Section::configuration));
         GraphManifest whole = new GraphManifest(sections, owners);
-        if (cover.size() > 1) {
-            // A question about the whole graph is put to one task for the whole model.
-            keep(CanonicalTask.of(Task.of(model)), whole);
+        List<Integer> connected = ImmutableList.copyOf(Traverser.<Integer>forGraph(targetsOf(model)::get).breadthFirst(model.initial()));
+        if (cover.size() > 1 || CanonicalTask.decode(cover.getFirst().canonical().bytes()).model().switches().stream().anyMatch(change -> change.target() == Switch.OUTSIDE)) {
+            // A question about the whole graph is put to one task, for all configurations that switches lead to.
+            Map<Integer, Integer> positions = new HashMap<>();
+            connected.forEach(configuration -> positions.put(configuration, positions.size()));
+            IntUnaryOperator position = configuration -> requireNonNull(positions.get(configuration));
+            Model asked = new Model(
+                    connected.stream().map(model.configurations()::get).toList(),
+                    model.switches().stream()
+                            .filter(change -> positions.containsKey(change.source()))
+                            .map(change -> change.between(position.applyAsInt(change.source()), position.applyAsInt(change.target())))
+                            .toList(),
+                    model.rules(),
+                    0);
+            keep(CanonicalTask.of(Task.of(asked)), whole.renumbered(position, own -> IntStream.range(0, model.configurations().get(own).places().size()).toArray()));
         }
-        store.putManifest(subjectOf(model), whole);
+        return store.putManifest(subjectOf(model), whole);
+    }
+
+    private static ListMultimap<Integer, Integer> targetsOf(Model model) {
+        return Multimaps.transformValues(Multimaps.index(model.switches(), Switch::source), Switch::target);
     }
 
     /** Returns bytes that are equal only for models with the same states under the same indexes. */

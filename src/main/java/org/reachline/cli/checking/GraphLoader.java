@@ -1,5 +1,11 @@
 package org.reachline.cli.checking;
 
+import java.util.function.BooleanSupplier;
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.reachline.model.language.ModelReader;
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import org.reachline.platform.concurrent.Interruption;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.math.BigInteger;
@@ -17,8 +23,18 @@ import org.reachline.states.part.LostPartException;
 
 /** Gets the whole graph of a checked model from its parts. If those were never kept or some are lost, it has the model explored for them. */
 public final class GraphLoader {
-    /** On a cluster, a node may be lost with its copies just after each try. */
-    private static final int MOST_EXPLORATIONS = 2;
+    private static final int LEAST_EXPLORATIONS = 2;
+
+    /** On a cluster, faults may spoil each try. The pauses between these add up to longer than the store passes over a node that was silent. */
+    private static final int MOST_EXPLORATIONS = 6;
+
+    private static final Duration FIRST_PAUSE = Duration.ofSeconds(1);
+
+    /** Tries that have taken this long in all have outlasted an ordinary fault. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    /** A query takes the place of all properties, and this one costs nothing to judge. */
+    private static final String ANY_STATE = "0 == 0";
 
     private final GraphVenue venue;
     private final CheckOptions options;
@@ -33,6 +49,7 @@ public final class GraphLoader {
     /** Does some work on a model's graph, and again on a new one if it throws {@link LostPartException}. */
     public <T> T withGraph(Sources sources, Model model, Result.Complete result, Function<GraphManifest, T> work) {
         byte[] subject = WholeGraphs.subjectOf(model);
+        Stopwatch trying = Stopwatch.createStarted();
         for (int explorations = 0; ; explorations++) {
             try {
                 GraphManifest manifest = venue.graphs().manifest(subject).orElseThrow(LostPartException::new);
@@ -43,12 +60,28 @@ public final class GraphLoader {
                         result.states());
                 return work.apply(manifest);
             } catch (LostPartException _) {
-                if (explorations == MOST_EXPLORATIONS) {
-                    throw new NoVerdictException(
-                            NoVerdictException.Reason.DISK_FULL,
-                            "the graph could not be kept: the store is too small for it, or a disk is full");
-                }
-                explore(sources, result);
+                awaitNextTry(explorations, trying.elapsed());
+                explore(ModelReader.parse(sources).properties().isEmpty() ? sources.withAgainst(null) : sources.withQuery(ANY_STATE), result);
+            }
+        }
+    }
+
+    /** Throws {@link NoVerdictException} if there is to be none. */
+    private void awaitNextTry(int explorations, Duration spent) {
+        Interruption.poll();
+        boolean here = venue.cluster().isEmpty();
+        if (explorations == MOST_EXPLORATIONS || (explorations >= LEAST_EXPLORATIONS && (here || spent.compareTo(PATIENCE) > 0))) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.DISK_FULL,
+                    here
+                            ? "the graph could not be kept: neither the store nor a temporary file under --data could take it"
+                            : "the graph could not be kept in " + explorations + " tries: it is larger than the cluster's store, or too few nodes could write it, which their logs would say");
+        }
+        if (!here && explorations > 0) {
+            BooleanSupplier over = Interruption.after(FIRST_PAUSE.multipliedBy(1L << (explorations - 1)));
+            while (!over.getAsBoolean()) {
+                Uninterruptibles.sleepUninterruptibly(FIRST_PAUSE.dividedBy(10));
+                Interruption.poll();
             }
         }
     }

@@ -37,9 +37,8 @@ final class OutputFile implements AutoCloseable {
             partial = null;
             channel = null;
             // Opened a second time, a standard stream would have a position of its own, and be overwritten.
-            stream = standardStream != null
-                    ? new FileOutputStream(standardStream)
-                    : Files.newOutputStream(file, StandardOpenOption.APPEND);
+            FileDescriptor inherited = standardStream;
+            stream = new PipeStream(() -> inherited != null ? leftOpen(inherited) : Files.newOutputStream(file, StandardOpenOption.APPEND));
             return;
         }
         Path named = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
@@ -85,12 +84,17 @@ final class OutputFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        if (standardStream == null) {
-            stream.close();
-        }
+stream.close();
         if (partial != null) {
             Files.deleteIfExists(partial);
         }
+    }
+
+    private static OutputStream leftOpen(FileDescriptor standardStream) {
+        return new FileOutputStream(standardStream) {
+            @Override
+            public void close() {}
+        };
     }
 
     private static @Nullable FileDescriptor standardStream(Path file) throws IOException {

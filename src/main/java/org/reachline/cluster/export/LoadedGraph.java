@@ -1,5 +1,6 @@
 package org.reachline.cluster.export;
 
+import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -53,10 +54,9 @@ final class LoadedGraph implements AutoCloseable {
     private volatile @Nullable NumberedGraph graph;
     private volatile boolean closed;
 
-    private record Stretch(ScratchFile states, ScratchFile edges, CompletableFuture<StretchWriter.Content> content) {
+    private record Stretch(List<ScratchFile> files, CompletableFuture<Long> edges) {
         void close() {
-            states.close();
-            edges.close();
+            files.forEach(ScratchFile::close);
         }
     }
 
@@ -86,27 +86,30 @@ final class LoadedGraph implements AutoCloseable {
                 "it has too many stretches");
         return stretches
                 .computeIfAbsent(ids, _ -> {
-                    ScratchFile states = new ScratchFile(means.scratchFolder());
-                    ScratchFile edges = new ScratchFile(means.scratchFolder());
-                    return new Stretch(states, edges, start(() -> write(loaded, ids, states, edges)));
+                    List<ScratchFile> files = Stream.generate(() -> new ScratchFile(means.scratchFolder())).limit(3).toList();
+                    return new Stretch(files, start(() -> write(loaded, ids, files)));
                 })
-                .content();
+                .edges();
     }
 
     /** Returns some bytes of files that are made, and forgets those with their last. */
     StretchReply take(IdRange ids, long offset) {
         Stretch stretch = requireNonNull(stretches.get(ids), "the stretch has been given away");
-        StretchWriter.Content content = stretch.content().resultNow();
-        boolean ofStates = offset < stretch.states().length();
-        ScratchFile file = ofStates ? stretch.states() : stretch.edges();
-        long start = ofStates ? offset : offset - stretch.states().length();
+        long edges = stretch.edges().resultNow();
+        List<ScratchFile> files = stretch.files();
+        int index = 0;
+        long start = offset;
+        while (index < files.size() - 1 && start >= files.get(index).length()) {
+            start -= files.get(index++).length();
+        }
+        ScratchFile file = files.get(index);
         byte[] bytes = file.read(start, (int) Math.min(CHUNK_BYTES, file.length() - start));
-        boolean last = !ofStates && start + bytes.length == file.length();
+        boolean last = index == files.size() - 1 && start + bytes.length == file.length();
         if (last) {
             stretches.remove(ids);
             stretch.close();
         }
-        return new StretchReply.Bytes(bytes, ofStates, last ? content : null);
+        return new StretchReply.Bytes(bytes, index, last ? edges : null);
     }
 
     /** Returns at once, and frees everything when the work has noticed. */
@@ -142,11 +145,9 @@ final class LoadedGraph implements AutoCloseable {
         return made;
     }
 
-    private static StretchWriter.Content write(
-            StretchWriter writer, IdRange ids, ScratchFile states, ScratchFile edges) {
-        try (OutputStream stateBytes = states.appender();
-                OutputStream edgeBytes = edges.appender()) {
-            return writer.write(ids, stateBytes, edgeBytes);
+    private static long write(StretchWriter writer, IdRange ids, List<ScratchFile> files) {
+        try (OutputStream states = files.get(0).appender(); OutputStream edges = files.get(1).appender(); OutputStream steps = files.get(2).appender()) {
+            return writer.write(ids, states, edges, steps);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -121,15 +121,15 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
     }
 
     @Override
-    public Content write(IdRange ids, OutputStream states, OutputStream edges) throws IOException {
+    public long write(IdRange ids, OutputStream states, OutputStream edges, OutputStream steps) throws IOException {
         while (true) {
             Optional<String> thread = takeThread();
             try {
-                Optional<Content> content = thread.isEmpty()
-                        ? Optional.of(writeHere(ids, states, edges))
-                        : fetch(thread.orElseThrow(), ids, states, edges);
-                if (content.isPresent()) {
-                    return content.orElseThrow();
+                Optional<Long> edgeCount = thread.isEmpty()
+                        ? Optional.of(writeHere(ids, states, edges, steps))
+                        : fetch(thread.orElseThrow(), ids, List.of(states, edges, steps));
+                if (edgeCount.isPresent()) {
+                    return edgeCount.orElseThrow();
                 }
             } finally {
                 free.add(thread);
@@ -153,11 +153,11 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
         }
     }
 
-    private Content writeHere(IdRange ids, OutputStream states, OutputStream edges) throws IOException {
+    private long writeHere(IdRange ids, OutputStream states, OutputStream edges, OutputStream steps) throws IOException {
         long startNanos = System.nanoTime();
-        Content content = own.write(ids, states, edges);
+        long edgeCount = own.write(ids, states, edges, steps);
         patienceNanos.accumulate(MOST_SLOWNESS * (System.nanoTime() - startNanos));
-        return content;
+        return edgeCount;
     }
 
     private void prepare(String node, int idleThreads) {
@@ -166,19 +166,20 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
         }
     }
 
-    /** Writes to the streams only once it has both files whole. */
-    private Optional<Content> fetch(String node, IdRange ids, OutputStream states, OutputStream edges)
-            throws IOException {
-        try (ScratchFile stateBytes = new ScratchFile(scratchFolder);
-                ScratchFile edgeBytes = new ScratchFile(scratchFolder)) {
-            while (ask(new StretchRequest(node, job, graph(), ids, stateBytes.length() + edgeBytes.length()))
-                    instanceof StretchReply.Bytes next) {
-                (next.ofStates() ? stateBytes : edgeBytes).append(ByteBuffer.wrap(next.bytes()));
-                if (next.content() != null) {
-                    copy(stateBytes, states);
-                    copy(edgeBytes, edges);
+    /** Writes to the streams only once it has all files whole, and then returns the number of edges. */
+    private Optional<Long> fetch(String node, IdRange ids, List<OutputStream> files) throws IOException {
+        long[] lengths = new long[files.size()];
+        try (ScratchFile bytes = new ScratchFile(scratchFolder)) {
+            while (ask(new StretchRequest(node, job, graph(), ids, bytes.length())) instanceof StretchReply.Bytes next) {
+                bytes.append(ByteBuffer.wrap(next.bytes()));
+                lengths[next.file()] += next.bytes().length;
+                if (next.edges() != null) {
+                    long start = 0;
+                    for (int file = 0; file < lengths.length; start += lengths[file++]) {
+                        copy(bytes, start, start + lengths[file], files.get(file));
+                    }
                     made.add(node);
-                    return Optional.of(next.content());
+                    return Optional.of(next.edges());
                 }
             }
             return Optional.empty();
@@ -217,9 +218,9 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
         }
     }
 
-    private static void copy(ScratchFile file, OutputStream output) throws IOException {
-        for (long start = 0; start < file.length(); start += COPIED_BYTES) {
-            output.write(file.read(start, (int) Math.min(COPIED_BYTES, file.length() - start)));
+    private static void copy(ScratchFile file, long first, long end, OutputStream output) throws IOException {
+        for (long start = first; start < end; start += COPIED_BYTES) {
+            output.write(file.read(start, (int) Math.min(COPIED_BYTES, end - start)));
         }
     }
 }

@@ -15,10 +15,10 @@ public sealed interface StretchReply {
     @JsonTypeName("Loaded")
     record Loaded() implements StretchReply {}
 
-    /** The next bytes of the two files. The last of them come with the content. */
+    /** The next bytes of the three files, which count from 0. The last of them come with the number of edges. */
     @JsonTypeName("Bytes")
     @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
-    record Bytes(byte[] bytes, boolean ofStates, StretchWriter.@Nullable Content content) implements StretchReply {}
+    record Bytes(byte[] bytes, int file, @Nullable Long edges) implements StretchReply {}
 
     /** The node takes no part in this export, or no longer. */
     @JsonTypeName("Declined")

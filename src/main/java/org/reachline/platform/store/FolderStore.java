@@ -72,8 +72,8 @@ public final class FolderStore implements Store {
     }
 
     @Override
-    public void put(byte[] key, byte[] value) {
-        write(entry(key), EntryFormat.write(key, value));
+    public boolean put(byte[] key, byte[] value) {
+        return write(entry(key), EntryFormat.write(key, value));
     }
 
     /** Makes a value durable but not yet visible. Returns whether that worked. */

@@ -1,5 +1,6 @@
 package org.reachline.platform.store;
 
+import java.util.function.Function;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
@@ -10,8 +11,8 @@ import java.util.UUID;
 /**
  * Stores large values in pieces, which a cluster's store spreads over all its nodes. Thread-safe.
  *
- * <p>The head is written last, and names the pieces by a number that is new for each value. So a value is seen
- * only if all its pieces are there, and never with those of another.
+ * <p>The head is written last, and names the pieces by the value's digest. So a value is seen only if all its pieces are there, and never
+ * with those of another. Storing it again brings a lost piece back, also for a reader who has kept the earlier head.
  */
 public final class PiecewiseStore implements Store {
     private static final int NAME_BYTES = 2 * Long.BYTES;
@@ -31,34 +32,42 @@ public final class PiecewiseStore implements Store {
 
     @Override
     public Optional<byte[]> get(byte[] key) {
-        return store.get(key).flatMap(first -> join(key, first));
+        // A head that this process has kept may be that of a value which has since lost a piece, and been replaced.
+        return store.get(key).flatMap(head -> join(key, head, store::get).or(() -> store.getLatest(key)
+                .filter(latest -> !Arrays.equals(latest, head))
+                .flatMap(latest -> join(key, latest, store::get))));
     }
 
     @Override
     public Optional<byte[]> getLatest(byte[] key) {
-        return store.getLatest(key).flatMap(first -> join(key, first));
+        return store.getLatest(key).flatMap(head -> join(key, head, store::get));
     }
 
     @Override
-    public void put(byte[] key, byte[] value) {
-        UUID name = UUID.randomUUID();
+    public Optional<byte[]> search(byte[] key) {
+        return store.search(key).flatMap(head -> join(key, head, store::search));
+    }
+
+    @Override
+    public boolean put(byte[] key, byte[] value) {
         byte[] header = ByteBuffer.allocate(HEADER_BYTES)
-                .putLong(name.getMostSignificantBits())
-                .putLong(name.getLeastSignificantBits())
+                .put(Fingerprints.of(value).asBytes(), 0, NAME_BYTES)
                 .putInt(value.length)
                 .array();
         int headBytes = Math.min(pieceBytes, MOST_HEAD_BYTES);
         for (int start = headBytes; start < value.length; start += pieceBytes) {
-            store.put(pieceKey(key, header, start), piece(value, start, pieceBytes));
+            if (!store.put(pieceKey(key, header, start), piece(value, start, pieceBytes))) {
+                return false;
+            }
         }
-        store.put(key, Bytes.concat(header, piece(value, 0, headBytes)));
+        return store.put(key, Bytes.concat(header, piece(value, 0, headBytes)));
     }
 
-    private Optional<byte[]> join(byte[] key, byte[] first) {
+    private Optional<byte[]> join(byte[] key, byte[] first, Function<byte[], Optional<byte[]>> pieces) {
         ByteBuffer value = ByteBuffer.allocate(ByteBuffer.wrap(first).getInt(NAME_BYTES));
         value.put(first, HEADER_BYTES, first.length - HEADER_BYTES);
         while (value.hasRemaining()) {
-            Optional<byte[]> piece = store.get(pieceKey(key, first, value.position()));
+            Optional<byte[]> piece = pieces.apply(pieceKey(key, first, value.position()));
             if (piece.isEmpty()) {
                 return Optional.empty();
             }

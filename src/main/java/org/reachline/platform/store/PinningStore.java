@@ -30,11 +30,11 @@ public final class PinningStore implements Store, AutoCloseable {
     }
 
     @Override
-    public void put(byte[] key, byte[] value) {
-        var _ = OptionalWork.run(
+    public boolean put(byte[] key, byte[] value) {
+        boolean pinned = OptionalWork.run(
                 "a value in a temporary file",
                 () -> extents.put(ByteBuffer.wrap(key), new Extent(file.append(ByteBuffer.wrap(value)), value.length)));
-        store.put(key, value);
+        return store.put(key, value) || pinned;
     }
 
     @Override

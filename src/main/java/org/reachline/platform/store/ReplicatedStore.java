@@ -1,5 +1,7 @@
 package org.reachline.platform.store;
 
+import java.util.function.Function;
+import com.google.common.collect.Sets;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
@@ -49,6 +51,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     /** After this long, a write tries no further holders. */
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(10);
 
+    private static final int MOST_SEARCHED_NODES = 12;
     private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
     private static final long RECENT_BYTES = 16 << 20;
     private static final int BYTES_PER_RECENT_ENTRY = 200;
@@ -104,7 +107,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     @Override
     public Optional<byte[]> get(byte[] key) {
         return Optional.ofNullable(recent.getIfPresent(ByteBuffer.wrap(key))).or(() -> {
-            Optional<byte[]> value = local.get(key).or(() -> fetch(key));
+            Optional<byte[]> value = local.get(key).or(() -> fetch(key).value());
             value.ifPresent(found -> recent.put(ByteBuffer.wrap(key), found));
             return value;
         });
@@ -112,13 +115,38 @@ public final class ReplicatedStore implements Store, AutoCloseable {
 
     @Override
     public Optional<byte[]> getLatest(byte[] key) {
-        return fetch(key).or(() -> local.get(key));
+        return fetch(key).value().or(() -> local.get(key));
+    }
+
+    /** Before it calls a value absent, it also asks the nodes that were silent, and those that a writer would have taken in their place. */
+    @Override
+    public Optional<byte[]> search(byte[] key) {
+        return getLatest(key).or(() -> {
+            String name = EntryNames.of(key);
+            StoreLayout layout = nodes.layout();
+            List<Peer> line = layout.firstInLine(name, MOST_SEARCHED_NODES);
+            Reading reading = fetch(key, line, ConcurrentHashMap.newKeySet(), READ_TIMEOUT);
+            if (reading.value().isEmpty()
+                    && (reading.silent().containsAll(layout.homes(name))
+                            || !layout.choose(name, peer -> !line.contains(peer) || reading.silent().contains(peer)).durable())) {
+                throw new StoreUnreachableException(reading.silent().stream().map(Peer::name).sorted().toList());
+            }
+            return reading.value();
+        });
     }
 
     @Override
-    public void put(byte[] key, byte[] value) {
+    public void update(byte[] key, Function<Optional<byte[]>, byte[]> change) {
+        Reading reading = fetch(key);
+        if (reading.value().isPresent() || reading.silent().isEmpty()) {
+            put(key, change.apply(reading.value().or(() -> local.get(key))));
+        }
+    }
+
+    @Override
+    public boolean put(byte[] key, byte[] value) {
         if (key.length + value.length > MAX_ENTRY_BYTES) {
-            return;
+            return false;
         }
         long ticket = ThreadLocalRandom.current().nextLong();
         Set<Peer> failed = new HashSet<>();
@@ -131,7 +159,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
             if (writeToAll(choice.holders(), new StoreRequest.Stage(key, value, ticket), failed)
                     && writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket), failed)) {
                 recent.put(ByteBuffer.wrap(key), value);
-                return;
+                return true;
             }
         } while (time.elapsed().compareTo(WRITE_PATIENCE) < 0);
         if (!failed.isEmpty() && warnings.tryAcquire()) {
@@ -140,6 +168,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                             "Too few nodes can write to the store, so some work will not be reused. These cannot: {}",
                             failed.stream().map(Peer::name).sorted().toList());
         }
+        return false;
     }
 
     @Override
@@ -151,19 +180,23 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         writers.close();
     }
 
+    /** What some nodes have told, and those that have not answered in time. */
+    private record Reading(Optional<byte[]> value, Set<Peer> silent) {}
+
     /** Goes on to the next nodes in line only if no holder that was asked could have taken the value. */
-    private Optional<byte[]> fetch(byte[] key) {
+    private Reading fetch(byte[] key) {
         Set<Peer> failing = ConcurrentHashMap.newKeySet();
         while (true) {
             List<Peer> holders = nodes.choose(key, failing).holders();
-            Optional<byte[]> value = fetch(key, holders, failing);
-            if (value.isPresent() || holders.isEmpty() || !failing.containsAll(holders)) {
-                return value;
+            Reading reading = fetch(key, holders, failing, SECOND_READ_TIMEOUT);
+            if (reading.value().isPresent() || holders.isEmpty() || !failing.containsAll(holders)) {
+                return reading;
             }
         }
     }
 
-    private Optional<byte[]> fetch(byte[] key, List<Peer> holders, Set<Peer> failing) {
+    private Reading fetch(byte[] key, List<Peer> holders, Set<Peer> failing, Duration afterFirstMiss) {
+        Set<Peer> silent = Sets.newConcurrentHashSet(holders);
         CompletableFuture<Optional<byte[]>> value = new CompletableFuture<>();
         CompletableFuture<?>[] replies = holders.stream()
                 .map(holder -> lookUp(holder, new StoreRequest.Get(key))
@@ -174,13 +207,14 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                             if (answered.value() != null) {
                                 value.complete(Optional.of(answered.value()));
                             } else {
+ silent.remove(holder);
                                 var _ = value.completeOnTimeout(
-                                        Optional.empty(), SECOND_READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                                        Optional.empty(), afterFirstMiss.toMillis(), TimeUnit.MILLISECONDS);
                             }
                         })))
                 .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(replies).whenComplete((_, _) -> value.complete(Optional.empty()));
-        return value.join();
+        return new Reading(value.join(), Set.copyOf(silent));
     }
 
     /** Asks a home, and then the node that it names if the value has not reached it yet. */

@@ -1,5 +1,6 @@
 package org.reachline.platform.store;
 
+import java.util.function.Function;
 import java.util.Optional;
 
 /**
@@ -17,7 +18,7 @@ public interface Store {
         }
 
         @Override
-        public void put(byte[] key, byte[] value) {}
+        public boolean put(byte[] key, byte[] value) { return false; }
     };
 
     /** Looks up a key, which starts with the kind of its value and that kind's format version. */
@@ -28,6 +29,20 @@ public interface Store {
         return get(key);
     }
 
-    /** Publishes a value, or nothing if it cannot be made durable. */
-    void put(byte[] key, byte[] value);
+    /**
+     * Like {@link #getLatest}, for a caller to whom a false miss costs more than a wait.
+     *
+     * @throws StoreUnreachableException if those who would hold the value do not answer
+     */
+    default Optional<byte[]> search(byte[] key) {
+        return getLatest(key);
+    }
+
+    /** Publishes a value, or nothing if it cannot be made durable. Returns whether it has. */
+    boolean put(byte[] key, byte[] value);
+
+    /** Replaces a value by one that is made from it. If the holders do not tell what they have, that stays. Two updates at once may lose one. */
+    default void update(byte[] key, Function<Optional<byte[]>, byte[]> change) {
+        put(key, change.apply(getLatest(key)));
+    }
 }

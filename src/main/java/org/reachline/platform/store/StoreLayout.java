@@ -66,6 +66,15 @@ final class StoreLayout {
         return choose(name, _ -> false).holders();
     }
 
+    /** Returns the homes, and then the nodes that take their place in turn, until it has about so many. */
+    List<Peer> firstInLine(String name, int count) {
+        List<Peer> line = new ArrayList<>();
+        for (List<Peer> next = homes(name); !next.isEmpty() && line.size() < count; next = choose(name, line::contains).holders()) {
+            line.addAll(next);
+        }
+        return line;
+    }
+
     /** The next in line take the place of nodes that are passed over. */
     Choice choose(String name, Predicate<Peer> passedOver) {
         long ofName = hash(name);

@@ -18,17 +18,26 @@ public final class Spaces {
     private static final int MAX_PLACES_TIMES_STATES = 2 << 20;
 
     private final Store store;
-    private final Cache<LocalNet, SpaceOutcome> recent = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(CACHED_BYTES)
-            .weigher(Spaces::weigh)
-            .build();
+    private final Cache<LocalNet, SpaceOutcome> stored;
+
+    /** Those that the store has not taken. They serve only the task that has built them. */
+    private final Cache<LocalNet, SpaceOutcome> unstored = newCache();
 
     /** A complete space, and whether this look-up had to build it. */
     public record Found(Space space, boolean built) {}
 
     public Spaces(Store store) {
+        this(store, newCache());
+    }
+
+    private Spaces(Store store, Cache<LocalNet, SpaceOutcome> stored) {
         this.store = store;
+        this.stored = stored;
+    }
+
+    /** Returns the spaces for a further task, which sees only those that are durable. */
+    public Spaces forAnotherTask() {
+        return new Spaces(store, stored);
     }
 
     /** Returns the component's complete space, or nothing if that has too many states or moves. */
@@ -41,15 +50,21 @@ public final class Spaces {
         LocalNet net = component.net();
         int limit = Math.min(
                 maxStates, MAX_PLACES_TIMES_STATES / Math.max(1, net.tokens().size()));
-        Optional<SpaceOutcome> known = Optional.ofNullable(recent.getIfPresent(net))
+        SpaceOutcome own = unstored.getIfPresent(net);
+        if (own != null && own.settles(limit)) {
+            return own.within(limit).map(space -> new Found(space, false));
+        }
+        Optional<SpaceOutcome> known = Optional.ofNullable(stored.getIfPresent(net))
                 .or(() -> store.get(SpaceFormat.key(net)).map(bytes -> SpaceFormat.read(bytes, net)))
                 .filter(survey -> survey.settles(limit));
         SpaceOutcome survey = known.orElseGet(() -> SpaceOutcome.of(component, limit, progress));
-        if (known.isEmpty()) {
-            store.put(SpaceFormat.key(net), SpaceFormat.write(survey));
-        }
-        recent.put(net, survey);
+        boolean durable = known.isPresent() || store.put(SpaceFormat.key(net), SpaceFormat.write(survey));
+        (durable ? stored : unstored).put(net, survey);
         return survey.within(limit).map(space -> new Found(space, known.isEmpty()));
+    }
+
+    private static Cache<LocalNet, SpaceOutcome> newCache() {
+        return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(CACHED_BYTES).weigher(Spaces::weigh).build();
     }
 
     private static int weigh(LocalNet net, SpaceOutcome survey) {

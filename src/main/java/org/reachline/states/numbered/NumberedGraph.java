@@ -28,13 +28,13 @@ import org.reachline.states.part.PartName;
  * The states of a model's kept graph, with ids from 0 and without gaps. It lies in temporary files, and so may be larger than the memory.
  * Thread-safe, but it is closed only once nobody reads it.
  *
- * <p>States are <i>ranked</i> by their configuration, then by their tokens, place by place, and then by their clocks, in the order that the parts give.
+ * <p>States are <i>ranked</i> by their configuration, then by their tokens, place by place, and then by their clocks, in the same order.
  * A state's id is its rank less that of the initial state, where the first rank follows the last. So ids do not depend on who found
  * the states, or on how they were cut into parts.
  */
 public final class NumberedGraph implements AutoCloseable {
     /** Is raised whenever the same graph could get other ids. */
-    private static final int NUMBERING_VERSION = 1;
+    private static final int NUMBERING_VERSION = 2;
 
     /** With its share of the nodes, and of those that {@link org.reachline.states.symbolic.SortedLevels} adds. */
     private static final int BYTES_PER_BRANCH = 40;

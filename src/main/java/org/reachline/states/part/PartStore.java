@@ -1,5 +1,6 @@
 package org.reachline.states.part;
 
+import org.reachline.platform.concurrent.Parallel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
@@ -19,6 +20,7 @@ public final class PartStore implements GraphSource {
     private static final byte[] PART = ("part " + GraphPart.VERSION + " ").getBytes(US_ASCII);
     private static final byte[] MANIFEST = ("manifest " + GraphPart.VERSION + " ").getBytes(US_ASCII);
     private static final int PIECE_BYTES = 4 << 20;
+    private static final int READERS = 4;
 
     private final Store store;
 
@@ -28,8 +30,27 @@ public final class PartStore implements GraphSource {
 
     /** Returns whether the part is now durable and can be read. */
     public boolean put(PackedPart part) {
-        store.put(keyOf(part.name()), part.bytes());
-        return get(part.name()).isPresent();
+        return store.put(keyOf(part.name()), part.bytes());
+    }
+
+    /** Reads all parts of a graph to tell. One that is too large for the store evicts its own first parts. */
+    public boolean holds(GraphManifest graph) {
+        return !Parallel.map(graph.parts(), READERS, name -> get(name).isPresent()).contains(false);
+    }
+
+    /** Returns the same graphs for a reader that cannot do without them. Its look-ups are those of {@link Store#search}. */
+    public GraphSource searching() {
+        return new GraphSource() {
+            @Override
+            public Optional<GraphManifest> manifest(byte[] subject) {
+                return store.search(Bytes.concat(MANIFEST, subject)).map(bytes -> Cbor.read(bytes, GraphManifest.class));
+            }
+
+            @Override
+            public Optional<PackedPart> get(PartName name) {
+                return store.search(keyOf(name)).map(bytes -> new PackedPart(name, bytes));
+            }
+        };
     }
 
     @Override
@@ -37,9 +58,9 @@ public final class PartStore implements GraphSource {
         return store.get(keyOf(name)).map(bytes -> new PackedPart(name, bytes));
     }
 
-    /** Publishes a graph whose parts have all been put. It replaces an earlier one of that subject, such as a task. */
-    public void putManifest(byte[] subject, GraphManifest manifest) {
-        store.put(Bytes.concat(MANIFEST, subject), Cbor.write(manifest));
+    /** Publishes a graph whose parts have all been put. It replaces an earlier one of that subject, such as a task. Returns whether it has. */
+    public boolean putManifest(byte[] subject, GraphManifest manifest) {
+        return store.put(Bytes.concat(MANIFEST, subject), Cbor.write(manifest));
     }
 
     @Override

@@ -37,13 +37,20 @@ public final class SortedLevels implements AutoCloseable {
         return sorted;
     }
 
-    /** Adds one of the original sets, for a marking whose clocks have these stops, and returns its new number. */
-    public int add(int set, long[] stops) {
-        int[] levels = sortedLevels(original.levelsOf(set), stops);
-        if (Arrays.equals(levels, original.levelsOf(set))) {
+    /**
+     * Adds one of the original sets, with its clocks in another order, and returns its new number.
+     *
+     * @param clocks the original position of each clock
+     * @param stops those of its marking's clocks, in the new order
+     */
+    public int add(int set, int[] clocks, long[] stops) {
+        int[] before = original.levelsOf(set);
+        int[] moved = Arrays.stream(clocks).map(clock -> before[clock]).toArray();
+        int[] levels = sortedLevels(moved, stops);
+        if (Arrays.equals(moved, before) && Arrays.equals(levels, before)) {
             return copyOriginal.applyAsInt(set);
         }
-        return copyRewritten.applyAsInt(loader.load(set, stops, original.levelsOf(set), levels));
+        return copyRewritten.applyAsInt(loader.load(set, stops, moved, levels));
     }
 
     @Override

@@ -133,10 +133,8 @@ final class GraphReuseTest {
             }
 
             @Override
-            public void put(byte[] key, byte[] value) {
-                if (faults.nextInt(4) > 0) {
-                    files.put(key, value);
-                }
+            public boolean put(byte[] key, byte[] value) {
+                return faults.nextInt(4) > 0 && files.put(key, value);
             }
         };
 
@@ -379,8 +377,8 @@ final class GraphReuseTest {
             }
 
             @Override
-            public void put(byte[] key, byte[] value) {
-                store.put(key, value);
+            public boolean put(byte[] key, byte[] value) {
+return store.put(key, value);
             }
         };
         try (StoredResults results = new StoredResults(slowToRead)) {

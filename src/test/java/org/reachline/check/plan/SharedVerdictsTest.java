@@ -85,7 +85,7 @@ class SharedVerdictsTest {
             }
 
             @Override
-            public void put(byte[] key, byte[] value) {}
+            public boolean put(byte[] key, byte[] value) { return false; }
         };
         MemoryPool memory = new MemoryPool(1 << 28);
         try (Planner planner = new Planner(store, memory);

@@ -87,10 +87,8 @@ class WholeGraphsTest {
             }
 
             @Override
-            public void put(byte[] key, byte[] value) {
-                if (!new String(key, US_ASCII).startsWith("part ")) {
-                    whole.put(key, value);
-                }
+            public boolean put(byte[] key, byte[] value) {
+                return !new String(key, US_ASCII).startsWith("part ") && whole.put(key, value);
             }
         };
         ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER));

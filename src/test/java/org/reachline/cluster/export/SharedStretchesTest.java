@@ -77,12 +77,12 @@ class SharedStretchesTest {
         Multiset<String> made = export(
                 List.of("a", "b"),
                 request -> {
-                    // The node b is lost between the two files of a stretch.
+                    // The node b is lost between two files of a stretch.
                     if (request.node().equals("b") && request.offset() > 0) {
                         network.leave("b");
                     }
                     StretchReply reply = relay(request);
-                    if (reply instanceof StretchReply.Bytes bytes && bytes.content() != null) {
+                    if (reply instanceof StretchReply.Bytes bytes && bytes.edges() != null) {
                         delivered.incrementAndGet();
                     }
                     return reply;
@@ -172,12 +172,12 @@ class SharedStretchesTest {
         ByteArrayOutputStream states = new ByteArrayOutputStream();
         ByteArrayOutputStream edges = new ByteArrayOutputStream();
         try {
-            StretchWriter.Content content = writer.write(ids, states, edges);
+            ByteArrayOutputStream steps = new ByteArrayOutputStream(); long edgeCount = writer.write(ids, states, edges, steps);
             return List.of(
                     ByteBuffer.wrap(states.toByteArray()),
                     ByteBuffer.wrap(edges.toByteArray()),
-                    content.edges(),
-                    content.actions().stream().map(EdgeAction::label).toList());
+                    edgeCount,
+                    ByteBuffer.wrap(steps.toByteArray()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

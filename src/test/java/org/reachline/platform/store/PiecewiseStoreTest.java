@@ -27,9 +27,9 @@ final class PiecewiseStoreTest {
                 }
 
                 @Override
-                public void put(byte[] key, byte[] value) {
+public boolean put(byte[] key, byte[] value) {
                     writes.add(() -> entries.put(ByteBuffer.wrap(key), value));
-                }
+return true;}
             },
             PIECE_BYTES);
 

@@ -40,9 +40,9 @@ class SpacesTest {
         }
 
         @Override
-        public void put(byte[] key, byte[] value) {
+public boolean put(byte[] key, byte[] value) {
             stored.put(ByteBuffer.wrap(key), value);
-        }
+return true;}
     };
 
     @Test

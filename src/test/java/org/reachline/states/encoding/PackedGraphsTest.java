@@ -93,9 +93,9 @@ class PackedGraphsTest {
             }
 
             @Override
-            public void put(byte[] key, byte[] value) {
+public boolean put(byte[] key, byte[] value) {
                 entries.put(ByteBuffer.wrap(key), value);
-            }
+return true;}
         };
         byte[] encoding = new PackedGraphs(task, store).chooseEncoding();
 

@@ -114,23 +114,31 @@ class NumberedGraphTest {
         KeptGraphs.of(STAGGERED, store, folder).close();
         PartStore parts = new PartStore(store);
         GraphManifest manifest = parts.manifest(WholeGraphs.subjectOf(model)).orElseThrow();
-        GraphManifest.Section section = manifest.sections().getFirst();
-        int[] clockOrder = Arrays.stream(parts.load(section.parts().getFirst()).timedPlaces())
-                .map(place -> section.places()[place])
-                .toArray();
 
         try (NumberedGraph graph = KeptGraphs.load(model, manifest, parts, folder)) {
             List<State> byIds = List.copyOf(Recording.of(graph).states.values());
             List<State> sorted = new ArrayList<>(byIds);
             sorted.sort(Comparator.comparing(State::marking, Arrays::compare)
                     .thenComparing(
-                            state -> Arrays.stream(clockOrder)
-                                    .mapToLong(place -> state.clocks()[place])
-                                    .toArray(),
-                            Arrays::compare));
+                            State::clocks, Arrays::compare));
             Collections.rotate(sorted, -sorted.indexOf(State.declared(model, 0)));
 
             assertThat(byIds).isEqualTo(sorted);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x", "y", "z"})
+    void idsDoNotDependOnWhichRevisionWasExploredFirst(String station) {
+        String text = """
+                module M(p, q) { place a = 1, b  transition go : a[1, p] -> b  transition back : b[2, q] -> a }
+                configuration C { instance x : M(3, 4)  instance y : M(2, 5)  instance z : M(4, 3)  %s }
+                """;
+
+        try (NumberedGraph plain = KeptGraphs.of(text.formatted(""), folder);
+                NumberedGraph revised = KeptGraphs.of(text.formatted("invariant i : %1$s.a or %1$s.b".formatted(station)), folder)) {
+            assertThat(Recording.of(revised).states).isEqualTo(Recording.of(plain).states);
+            assertThat(revised.numbering()).isEqualTo(plain.numbering());
         }
     }
 

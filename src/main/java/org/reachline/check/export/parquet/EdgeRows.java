@@ -1,5 +1,6 @@
 package org.reachline.check.export.parquet;
 
+import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,6 +25,11 @@ final class EdgeRows {
     /** Buckets keep their room up to this sum. Other steps may be common in each group. */
     private static final int MOST_KEPT_WORDS = 4 * Bucket.WORDS_PER_EDGE * MOST_ROWS;
 
+    private static final int MOST_KEPT_BUCKETS = MOST_ROWS / 4;
+
+    /** They take 12 MB. */
+    private static final int MOST_REMEMBERED_ACTIONS = 3 << 18;
+
     private final ParquetFile file;
     private final List<ColumnDescriptor> columns = SCHEMA.getColumns();
     private final IdColumn sources = new IdColumn(columns.get(0));
@@ -31,7 +37,10 @@ final class EdgeRows {
     private final RunColumn waits = new RunColumn(columns.get(2), null);
     private final RunColumn steps = new RunColumn(columns.get(3), null);
     private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
-    private final List<EdgeAction> actions = new ArrayList<>();
+    private final Consumer<EdgeAction> newActions;
+
+    /** The hash of the label of each action that has been passed on, by its id. */
+    private final Long2IntOpenHashMap passedOn = new Long2IntOpenHashMap();
 
     /** By the actions' indexes. */
     private final List<Bucket> buckets = new ArrayList<>();
@@ -43,11 +52,20 @@ final class EdgeRows {
     private static final class Bucket {
         static final int WORDS_PER_EDGE = 3;
 
+        final long id;
+        final int labelHash;
         long[] words = {};
         int length;
+
+        Bucket(EdgeAction action) {
+            id = action.id();
+            labelHash = action.label().hashCode();
+        }
     }
 
-    EdgeRows(String graph, OutputStream output) throws IOException {
+    /** It passes each action on at least once, and keeps none. */
+    EdgeRows(String graph, OutputStream output, Consumer<EdgeAction> newActions) throws IOException {
+        this.newActions = newActions;
         file = new ParquetFile(SCHEMA, graph, output);
         indexes.defaultReturnValue(-1);
     }
@@ -75,11 +93,6 @@ final class EdgeRows {
         return written + rows;
     }
 
-    /** Returns each action that an edge has. */
-    List<EdgeAction> actions() {
-        return actions;
-    }
-
     void finish() throws IOException {
         if (rows > 0) {
             writeRowGroup();
@@ -87,25 +100,34 @@ final class EdgeRows {
         file.finish();
     }
 
-    @SuppressWarnings("ReferenceEquality") // It only saves a comparison.
     private Bucket bucketOf(EdgeAction action) {
         int index = indexes.get(action.id());
         if (index < 0) {
-            index = actions.size();
+            index = buckets.size();
             indexes.put(action.id(), index);
-            actions.add(action);
-            buckets.add(new Bucket());
-        } else if (actions.get(index) != action) {
-            StepRows.requireSame(actions.set(index, action), action);
+            buckets.add(new Bucket(action));
+            passOn(action);
         }
-        return buckets.get(index);
+        Bucket bucket = buckets.get(index);
+        StepRows.requireOwnNumber(bucket.labelHash == action.label().hashCode(), action);
+        return bucket;
+    }
+
+    private void passOn(EdgeAction action) {
+        int labelHash = action.label().hashCode();
+        if (passedOn.getOrDefault(action.id(), ~labelHash) != labelHash) {
+            newActions.accept(action);
+            if (passedOn.size() < MOST_REMEMBERED_ACTIONS) {
+                passedOn.put(action.id(), labelHash);
+            }
+        }
     }
 
     private void writeRowGroup() {
         long capacity = 0;
         for (int index = 0, row = 0; index < buckets.size(); index++) {
             Bucket bucket = buckets.get(index);
-            steps.set(row, actions.get(index).id());
+            steps.set(row, bucket.id);
             for (int at = 0; at < bucket.length; at += Bucket.WORDS_PER_EDGE) {
                 sources.add(bucket.words[at]);
                 targets.add(bucket.words[at + 1]);
@@ -114,7 +136,10 @@ final class EdgeRows {
             capacity += bucket.words.length;
             bucket.length = 0;
         }
-        if (capacity > MOST_KEPT_WORDS) {
+        if (buckets.size() > MOST_KEPT_BUCKETS) {
+            buckets.clear();
+            indexes.clear();
+        } else if (capacity > MOST_KEPT_WORDS) {
             buckets.forEach(bucket -> bucket.words = new long[0]);
         }
         file.writeRowGroup(rows, store -> {

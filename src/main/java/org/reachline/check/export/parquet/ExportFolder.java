@@ -104,6 +104,10 @@ public final class ExportFolder {
         return kind + "/" + nameOf(firstId) + SUFFIX;
     }
 
+    static String stepListOf(long firstId) {
+        return "steps/" + nameOf(firstId) + ".list";
+    }
+
     Path path() {
         return folder;
     }
@@ -268,7 +272,7 @@ public final class ExportFolder {
     }
 
     private Stream<Path> filesOf(long firstId) {
-        return Stream.concat(Stream.of(receiptOf(firstId)), tablesOf(firstId));
+        return Stream.concat(Stream.of(receiptOf(firstId), draftOf(stepListOf(firstId))), tablesOf(firstId));
     }
 
     private static Optional<byte[]> read(Path file) throws IOException {

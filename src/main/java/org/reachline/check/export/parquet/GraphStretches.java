@@ -50,17 +50,19 @@ public final class GraphStretches implements StretchWriter {
     }
 
     @Override
-    public Content write(IdRange ids, OutputStream states, OutputStream edges) throws IOException {
-        Rows rows = new Rows(states, edges);
-        new GraphWalker(graph, rows).walk(ids);
-        return rows.finish();
+    public long write(IdRange ids, OutputStream states, OutputStream edges, OutputStream steps) throws IOException {
+        try (StepList.Appender list = new StepList.Appender(steps)) {
+            Rows rows = new Rows(states, edges, list::add);
+            new GraphWalker(graph, rows).walk(ids);
+            return rows.finish();
+        }
     }
 
     @Override
     public long estimateBytes() {
         CountingOutputStream bytes = new CountingOutputStream(OutputStream.nullOutputStream());
         try {
-            Rows rows = new Rows(bytes, bytes);
+            Rows rows = new Rows(bytes, bytes, _ -> {});
             double factor = GraphSample.show(graph, rows);
             rows.finish();
             return Math.round(factor * bytes.getCount());
@@ -90,9 +92,9 @@ public final class GraphStretches implements StretchWriter {
         private final StateRows states;
         private final EdgeRows edges;
 
-        Rows(OutputStream stateFile, OutputStream edgeFile) throws IOException {
+        Rows(OutputStream stateFile, OutputStream edgeFile, Consumer<EdgeAction> newActions) throws IOException {
             states = new StateRows(columns, digest, stateFile);
-            edges = new EdgeRows(digest, edgeFile);
+            edges = new EdgeRows(digest, edgeFile, newActions);
         }
 
         @Override
@@ -105,10 +107,10 @@ public final class GraphStretches implements StretchWriter {
             edges.add(action, block);
         }
 
-        Content finish() throws IOException {
+        long finish() throws IOException {
             states.finish();
             edges.finish();
-            return new Content(edges.count(), edges.actions());
+            return edges.count();
         }
     }
 }

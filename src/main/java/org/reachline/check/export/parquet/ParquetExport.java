@@ -1,5 +1,7 @@
 package org.reachline.check.export.parquet;
 
+import com.google.common.collect.Lists;
+import java.nio.file.Path;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -164,15 +166,15 @@ public final class ParquetExport {
 
     private Written publish(List<StretchReceipt> own, OptionalLong edges) throws IOException {
         try (ExportFolder.Draft draft = folder.new Draft(ExportFolder.STEPS)) {
-            List<StretchReceipt> receipts = Stream.concat(
-                            own.stream(),
-                            folder.receipts().stream()
-                                    .filter(receipt -> isOfThisGraph(receipt)
-                                            && !isOwn(receipt.ids().first())))
-                    .sorted(Comparator.comparingLong(receipt -> receipt.ids().first()))
-                    .toList();
-            FileEntry steps = draft.finish(StepRows.write(
-                    receipts.stream().flatMap(receipt -> receipt.actions().stream()), writer.graph(), draft.stream));
+            List<StretchReceipt> receipts = new ArrayList<>(own);
+            for (StretchReceipt receipt : folder.receipts()) {
+                if (isOfThisGraph(receipt) && !isOwn(receipt.ids().first()) && hasSteps(receipt)) {
+                    receipts.add(receipt);
+                }
+            }
+            receipts.sort(Comparator.comparingLong(receipt -> receipt.ids().first()));
+            List<Path> lists = Lists.transform(receipts, receipt -> folder.draftOf(receipt.steps().path()));
+            FileEntry steps = draft.finish(StepRows.write(lists, writer.graph(), draft.stream, folder.path()));
             discardAllBut(own);
             for (StretchReceipt receipt : own) {
                 for (FileEntry file : receipt.files()) {
@@ -204,11 +206,15 @@ public final class ParquetExport {
     }
 
     private boolean canStay(StretchReceipt receipt) throws IOException {
-        boolean stays = isOfThisGraph(receipt) && share.contains(receipt.ids());
+        boolean stays = isOfThisGraph(receipt) && share.contains(receipt.ids()) && hasSteps(receipt);
         for (FileEntry file : receipt.files()) {
             stays = stays && folder.isFinished(file);
         }
         return stays;
+    }
+
+    private boolean hasSteps(StretchReceipt receipt) throws IOException {
+        return receipt.steps().describes(folder.draftOf(receipt.steps().path()));
     }
 
     private boolean isOfThisGraph(StretchReceipt receipt) {
@@ -217,15 +223,15 @@ public final class ParquetExport {
 
     private StretchReceipt write(IdRange ids) throws IOException {
         try (ExportFolder.Draft states = folder.new Draft(ExportFolder.pathOf(ExportFolder.STATES, ids.first()));
-                ExportFolder.Draft edges = folder.new Draft(ExportFolder.pathOf(ExportFolder.EDGES, ids.first()))) {
-            StretchWriter.Content content = writer.write(ids, states.stream, edges.stream);
+                ExportFolder.Draft edges = folder.new Draft(ExportFolder.pathOf(ExportFolder.EDGES, ids.first())); ExportFolder.Draft steps = folder.new Draft(ExportFolder.stepListOf(ids.first()))) {
+ long edgeCount = writer.write(ids, states.stream, edges.stream, steps.stream);
             StretchReceipt receipt = new StretchReceipt(
                     StretchReceipt.VERSION,
                     writer.graph(),
                     ids,
                     states.finish(ids.size()),
-                    edges.finish(content.edges()),
-                    content.actions());
+                    edges.finish(edgeCount),
+                    steps.finish(0));
             folder.note(receipt);
             watch.advance(ids.size());
             return receipt;
@@ -245,6 +251,7 @@ public final class ParquetExport {
         if (!gaps(all, receipts).isEmpty()
                 || receipts.stream().mapToLong(receipt -> receipt.ids().size()).sum() != all.size()
                 || folder.placedIds().size() != receipts.size()
+                || forEach(receipts, this::hasSteps).contains(false)
                 || forEach(unchecked, folder::isPlaced).contains(false)) {
             return false;
         }

@@ -1,7 +1,12 @@
 package org.reachline.check.export.parquet;
 
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
+import java.nio.file.Path;
+import org.reachline.platform.concurrent.Interruption;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.PeekingIterator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Comparator;
@@ -28,42 +33,45 @@ final class StepRows {
               required group transitions (LIST) { repeated group list { required binary element (STRING); } }
             }""");
 
+    private static final long BYTES_OF_A_ROW_GROUP = 16 << 20;
+
     private StepRows() {}
 
-    /** Writes each of some actions once, sorted by their labels, and returns how many they are. */
-    static int write(Stream<EdgeAction> actions, String graph, OutputStream output) throws IOException {
-        List<EdgeAction> sorted =
-                actions
-                        .collect(Collectors.toMap(EdgeAction::id, action -> action, StepRows::requireSame))
-                        .values()
-                        .stream()
-                        .sorted(Comparator.comparing(EdgeAction::label).thenComparingLong(EdgeAction::id))
-                        .toList();
-        ParquetFile file = new ParquetFile(SCHEMA, graph, output);
-        if (!sorted.isEmpty()) {
-            file.writeRowGroup(sorted.size(), pages -> {
-                try (ColumnWriteStore store =
-                        ParquetProperties.builder().build().newColumnWriteStore(SCHEMA, pages)) {
-                    RecordConsumer rows =
-                            new ColumnIOFactory().getColumnIO(SCHEMA).getRecordWriter(store);
-                    sorted.forEach(action -> write(action, rows));
-                    rows.flush();
-                    store.flush();
-                }
-            });
+    /** Writes each step of some {@link StepList lists} once, sorted by their labels, and returns how many they are. */
+    static long write(List<Path> lists, String graph, OutputStream output, Path scratchFolder) throws IOException {
+        try (StepSorter byId = new StepSorter(Comparator.comparingLong(EdgeAction::id).thenComparing(EdgeAction::label), scratchFolder);
+                StepSorter byLabel = new StepSorter(Comparator.comparing(EdgeAction::label).thenComparingLong(EdgeAction::id), scratchFolder)) {
+            for (Path list : lists) {
+                StepList.read(list, byId::add);
+            }
+            long count = 0;
+            for (PeekingIterator<EdgeAction> actions = Iterators.peekingIterator(byId.sorted()); actions.hasNext(); count++) {
+                EdgeAction action = actions.next();
+                requireOwnNumber(!actions.hasNext() || actions.peek().id() != action.id(), action);
+                byLabel.add(action);
+            }
+            ParquetFile file = new ParquetFile(SCHEMA, graph, output);
+            for (Iterator<EdgeAction> sorted = byLabel.sorted(); sorted.hasNext(); Interruption.poll()) {
+                writeRowGroup(StepSorter.take(sorted, BYTES_OF_A_ROW_GROUP), file);
+            }
+            file.finish();
+            return count;
         }
-        file.finish();
-        return sorted.size();
     }
 
-    /** Takes two actions with one id, and returns either. */
-    static EdgeAction requireSame(EdgeAction one, EdgeAction other) {
-        checkState(
-                one.label().equals(other.label()),
-                "the steps '%s' and '%s' have the same number",
-                one.label(),
-                other.label());
-        return one;
+    static void requireOwnNumber(boolean isOwn, EdgeAction action) {
+        checkState(isOwn, "the step '%s' has the same number as another", action.label());
+    }
+
+    private static void writeRowGroup(List<EdgeAction> actions, ParquetFile file) {
+        file.writeRowGroup(actions.size(), pages -> {
+            try (ColumnWriteStore store = ParquetProperties.builder().build().newColumnWriteStore(SCHEMA, pages)) {
+                RecordConsumer rows = new ColumnIOFactory().getColumnIO(SCHEMA).getRecordWriter(store);
+                actions.forEach(action -> write(action, rows));
+                rows.flush();
+                store.flush();
+            }
+        });
     }
 
     private static void write(EdgeAction action, RecordConsumer rows) {

@@ -16,17 +16,18 @@ import org.reachline.platform.store.Checksum;
 import org.reachline.states.numbered.EdgeAction;
 import org.reachline.states.numbered.IdRange;
 
-/** Notes that the two files of a stretch of states are finished and synced, so that an export which goes on need not write them again. */
+/** Notes that the files of a stretch of states are finished and synced, so that an export which goes on need not write them again. */
 record StretchReceipt(
-        int version, String graph, IdRange ids, FileEntry states, FileEntry edges, List<EdgeAction> actions) {
+        int version, String graph, IdRange ids, FileEntry states, FileEntry edges, FileEntry steps) {
     static final int VERSION = 2;
 
     private static final Pattern BEGINNING = Pattern.compile("\\{\"version\":\\d+,\"graph\":\"");
 
     StretchReceipt {
-        checkArgument(Stream.of(graph, ids, states, edges, actions).allMatch(Objects::nonNull), "a field is missing");
+        checkArgument(Stream.of(graph, ids, states, edges, steps).allMatch(Objects::nonNull), "a field is missing");
     }
 
+    /** Returns those that get a place. The list of steps stays a draft. */
     List<FileEntry> files() {
         return List.of(states, edges);
     }

@@ -148,7 +148,9 @@ final class ExportCommand implements Callable<Integer> {
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         } catch (CancellationException _) {
-            throw new NoVerdictException(NoVerdictException.Reason.CANCELLED, "the time limit has passed, and nobody reads the output's pipe");
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.CANCELLED,
+                    "the time limit has passed, and nobody reads the output's pipe");
         }
     }
 
@@ -176,8 +178,7 @@ final class ExportCommand implements Callable<Integer> {
         if (limitMillis == 0) {
             return () -> false;
         }
-        long spentMillis =
-                venue.connection().isGiven() ? 0 : Math.round(checkSeconds * 1000);
+        long spentMillis = venue.connection().isGiven() ? 0 : Math.round(checkSeconds * 1000);
         return Interruption.after(Duration.ofMillis(Math.max(limitMillis - spentMillis, LEAST_WRITING_MILLIS)));
     }
 

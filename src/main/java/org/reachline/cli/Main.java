@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -10,6 +9,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.PathConverter;

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import java.util.Locale;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Stopwatch;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.ClusterFile;

@@ -1,7 +1,9 @@
 package org.reachline.model;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Configurations, the switches between them, and the index of the configuration that the line starts in. */
 public record Model(List<Configuration> configurations, List<Switch> switches, Rules rules, int initial) {
@@ -26,5 +28,20 @@ public record Model(List<Configuration> configurations, List<Switch> switches, R
                 || configurations.stream()
                         .flatMap(configuration -> configuration.transitions().stream())
                         .anyMatch(Transition::anytime);
+    }
+
+    /** Returns the model of some configurations, of which the first is the initial one. Switches to any other lead outside. */
+    public Model restrictedTo(List<Integer> some) {
+        Map<Integer, Integer> positions = new HashMap<>();
+        some.forEach(configuration -> positions.put(configuration, positions.size()));
+        List<Switch> own = new ArrayList<>();
+        for (Switch change : switches) {
+            Integer source = positions.get(change.source());
+            Integer target = positions.get(change.target());
+            if (source != null) {
+                own.add(target == null ? change.leadingOutside(source, false) : change.between(source, target));
+            }
+        }
+        return new Model(some.stream().map(configurations::get).toList(), own, rules, 0);
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.testing.DuckDb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -26,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.testing.DuckDb;
 
 /** Uses Reachline as it is installed: the release archive, unpacked outside the checkout and called through a link. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -361,11 +361,18 @@ class LauncherTest {
 
     @Test
     void aLocaleWithDigitsOfItsOwnChangesNothing() throws Exception {
-        List<String> persian = List.of("env", "REACHLINE_JAVA_OPTIONS=-Duser.language=fa -Duser.country=IR", "./reachline");
+        List<String> persian =
+                List.of("env", "REACHLINE_JAVA_OPTIONS=-Duser.language=fa -Duser.country=IR", "./reachline");
 
-        String model = launch(persian, "generate", "deep", "--levels", 20, "-o", "persian").expect(0).out().strip();
+        String model = launch(persian, "generate", "deep", "--levels", 20, "-o", "persian")
+                .expect(0)
+                .out()
+                .strip();
 
-        assertThat(launch(persian, "check", "--json", "--threads=1", model, pusher).results()).extracting(Result::status).containsOnly(Status.COMPLETE);
+        assertThat(launch(persian, "check", "--json", "--threads=1", model, pusher)
+                        .results())
+                .extracting(Result::status)
+                .containsOnly(Status.COMPLETE);
     }
 
     @Test
@@ -387,18 +394,33 @@ class LauncherTest {
                 ./reachline check; echo -n sounD >cache/*/local.aot; ./reachline check; ./reachline check
                 """;
 
-        assertThat(CommandRun.launch(folder, "bash", "-c", script).out().lines()).containsExactly("sound.", ".", "sound.");
+        assertThat(CommandRun.launch(folder, "bash", "-c", script).out().lines())
+                .containsExactly("sound.", ".", "sound.");
     }
 
     @Test
     void theStepsOfAnExportNeedNotFitIntoTheHeap() throws Exception {
-        String sensors = IntStream.range(0, 17).mapToObj(n -> "instance " + "sensor".repeat(10) + n + " : Sensor").collect(Collectors.joining("\n"));
-        Path model = Files.writeString(folder.resolve("sensors.tnces"),
-                "firing concurrent  module Sensor { place idle = 1  transition poll : idle -> idle } configuration C { " + sensors + " }");
+        String sensors = IntStream.range(0, 17)
+                .mapToObj(n -> "instance " + "sensor".repeat(10) + n + " : Sensor")
+                .collect(Collectors.joining("\n"));
+        Path model = Files.writeString(
+                folder.resolve("sensors.tnces"),
+                "firing concurrent  module Sensor { place idle = 1  transition poll : idle -> idle } configuration C { "
+                        + sensors + " }");
 
-        launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx300m", "./reachline"), "export", model, "-o", "sensors.parquet", "--threads=1", "--memory=64m").expect(0);
+        launch(
+                        List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx300m", "./reachline"),
+                        "export",
+                        model,
+                        "-o",
+                        "sensors.parquet",
+                        "--threads=1",
+                        "--memory=64m")
+                .expect(0);
 
-        assertThat(DuckDb.query(folder.resolve("sensors.parquet"), "select count(*), count(distinct label) from edges join steps using (step)"))
+        assertThat(DuckDb.query(
+                        folder.resolve("sensors.parquet"),
+                        "select count(*), count(distinct label) from edges join steps using (step)"))
                 .containsExactly("131071|131071");
     }
 

@@ -1,9 +1,5 @@
 package org.reachline.cli;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,13 +9,17 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -203,12 +203,18 @@ class OutputFilesTest {
     @ValueSource(booleans = {false, true})
     @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void anExportIntoAPipeThatNobodyReadsEndsAtItsTimeLimit(boolean opened) throws Exception {
-        Path model = write("m.tnces", "module M { place a = 99, b  transition t : a -> b } configuration C { instance x : M  instance y : M }");
+        Path model = write(
+                "m.tnces",
+                "module M { place a = 99, b  transition t : a -> b } configuration C { instance x : M  instance y : M }");
         Path pipe = folder.resolve("unread.aut");
         CommandRun.launch(folder, "mkfifo", pipe).expect(0);
 
-        try (FileChannel _ = opened ? FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE) : null) {
-            assertThat(local("export", model, "-o", pipe, "--time-limit=3").expect(3).err()).contains("time limit");
+        try (FileChannel _ =
+                opened ? FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE) : null) {
+            assertThat(local("export", model, "-o", pipe, "--time-limit=3")
+                            .expect(3)
+                            .err())
+                    .contains("time limit");
         }
     }
 

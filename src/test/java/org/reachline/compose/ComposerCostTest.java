@@ -130,9 +130,10 @@ class ComposerCostTest {
             }
 
             @Override
-public boolean put(byte[] key, byte[] space) {
+            public boolean put(byte[] key, byte[] space) {
                 pollsBeforeSpace.add(polls.get());
-return true;}
+                return true;
+            }
         };
         new Composer(spaces, new MemoryPool(PLENTY_BYTES)).compose(Task.of(model), _ -> polls.incrementAndGet());
         assertThat(pollsBeforeSpace.getFirst()).isGreaterThan(10);

@@ -17,12 +17,13 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
 class ComposerTest {
     private final MemoryPool memory = new MemoryPool(1 << 30);
-    private final Composer composer = new Composer(Store.NONE, memory);
+    private final Composer composer = new Composer(new MemoryStore(), memory);
 
     @Test
     void countsBeyondALong() {
@@ -218,6 +219,18 @@ class ComposerTest {
         assertThatThrownBy(() -> composer.compose(Task.of(Models.parse(Lines.endless(6, 40, ""))), budget))
                 .isSameAs(cancelled);
         assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void aSpaceThatCouldNotBeStoredServesNoOtherTask() {
+        Composer unstored = new Composer(Store.NONE, new MemoryPool(1 << 28));
+        Task task = Task.of(Models.parse(Models.PUSHER));
+
+        Composition first = unstored.compose(task, _ -> {});
+
+        assertThat(unstored.compose(task, _ -> {}).components())
+                .isEqualTo(first.components())
+                .anyMatch(ComponentUse::built);
     }
 
     private Composer challengedAfter(long work) {

@@ -19,7 +19,8 @@ public final class MemoryStore implements Store {
     }
 
     @Override
-public boolean put(byte[] key, byte[] value) {
+    public boolean put(byte[] key, byte[] value) {
         values.put(ByteBuffer.wrap(key), value);
-return true;}
+        return true;
+    }
 }

@@ -5,17 +5,14 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
-import com.google.common.util.concurrent.Striped;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
 import org.reachline.model.Claim;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -124,9 +121,7 @@ final class StoredVerdicts {
     }
 
     private static List<Entry> entriesOf(Optional<byte[]> stored) {
-        return stored
-                .map(bytes -> Cbor.read(bytes, Entries.class).entries())
-                .orElse(List.of());
+        return stored.map(bytes -> Cbor.read(bytes, Entries.class).entries()).orElse(List.of());
     }
 
     private static byte[] key(TaskDynamics dynamics) {

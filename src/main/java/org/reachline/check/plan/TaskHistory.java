@@ -82,7 +82,8 @@ final class TaskHistory implements AutoCloseable {
 
     private void add(Entry entry) {
         store.update(key(entry.profile()), stored -> {
-            List<Entry> entries = new ArrayList<>(OptionalWork.attempt(WHAT, () -> stored.map(TaskHistory::entriesOf)).orElse(List.of()));
+            List<Entry> entries = new ArrayList<>(OptionalWork.attempt(WHAT, () -> stored.map(TaskHistory::entriesOf))
+                    .orElse(List.of()));
             if (entries.size() >= MOST_RECORDS) {
                 entries.remove(mostDispensable(entries));
             }
@@ -108,10 +109,7 @@ final class TaskHistory implements AutoCloseable {
     }
 
     private List<Entry> read(TaskProfile profile) {
-        return OptionalWork.attempt(
-                        WHAT,
-                        () -> store.getLatest(key(profile))
-                                .map(TaskHistory::entriesOf))
+        return OptionalWork.attempt(WHAT, () -> store.getLatest(key(profile)).map(TaskHistory::entriesOf))
                 .orElse(List.of());
     }
 

@@ -1,25 +1,22 @@
 package org.reachline.check.plan;
 
-import com.google.common.collect.ListMultimap;
-import java.util.HashMap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ImmutableList;
-import org.reachline.model.Switch;
-import java.util.stream.IntStream;
-import java.util.Map;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.graph.Traverser;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
-import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.reachline.check.CoveringTask;
 import org.reachline.explore.GraphShelf;
 import org.reachline.model.Model;
+import org.reachline.model.Switch;
 import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.ordering.Orders;
@@ -82,27 +79,31 @@ public final class WholeGraphs implements GraphShelf {
         }
         sections.sort(Comparator.comparingInt(GraphManifest.Section::configuration));
         GraphManifest whole = new GraphManifest(sections, owners);
-        List<Integer> connected = ImmutableList.copyOf(Traverser.<Integer>forGraph(targetsOf(model)::get).breadthFirst(model.initial()));
-        if (cover.size() > 1 || CanonicalTask.decode(cover.getFirst().canonical().bytes()).model().switches().stream().anyMatch(change -> change.target() == Switch.OUTSIDE)) {
-            // A question about the whole graph is put to one task, for all configurations that switches lead to.
-            Map<Integer, Integer> positions = new HashMap<>();
-            connected.forEach(configuration -> positions.put(configuration, positions.size()));
-            IntUnaryOperator position = configuration -> requireNonNull(positions.get(configuration));
-            Model asked = new Model(
-                    connected.stream().map(model.configurations()::get).toList(),
-                    model.switches().stream()
-                            .filter(change -> positions.containsKey(change.source()))
-                            .map(change -> change.between(position.applyAsInt(change.source()), position.applyAsInt(change.target())))
-                            .toList(),
-                    model.rules(),
-                    0);
-            keep(CanonicalTask.of(Task.of(asked)), whole.renumbered(position, own -> IntStream.range(0, model.configurations().get(own).places().size()).toArray()));
+        if (cover.size() > 1 || hasExit(cover.getFirst())) {
+            keepForOneTask(model, whole);
         }
         return store.putManifest(subjectOf(model), whole);
     }
 
-    private static ListMultimap<Integer, Integer> targetsOf(Model model) {
-        return Multimaps.transformValues(Multimaps.index(model.switches(), Switch::source), Switch::target);
+    private static boolean hasExit(CoveringTask task) {
+        return CanonicalTask.decode(task.canonical().bytes()).model().switches().stream()
+                .anyMatch(change -> change.target() == Switch.OUTSIDE);
+    }
+
+    /** A question about the whole graph is put to one task, for all configurations that switches lead to. */
+    private void keepForOneTask(Model model, GraphManifest whole) {
+        ListMultimap<Integer, Integer> targets =
+                Multimaps.transformValues(Multimaps.index(model.switches(), Switch::source), Switch::target);
+        List<Integer> connected =
+                ImmutableList.copyOf(Traverser.<Integer>forGraph(targets::get).breadthFirst(model.initial()));
+        keep(
+                CanonicalTask.of(Task.of(model.restrictedTo(connected))),
+                whole.renumbered(
+                        connected::indexOf,
+                        own -> IntStream.range(
+                                        0,
+                                        model.configurations().get(own).places().size())
+                                .toArray()));
     }
 
     /** Returns bytes that are equal only for models with the same states under the same indexes. */

@@ -1,18 +1,18 @@
 package org.reachline.check.plan;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import org.reachline.platform.failure.OptionalWork;
 import com.google.common.util.concurrent.Striped;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.store.Store;
 
 /**
@@ -73,7 +73,8 @@ final class WriteBehind implements AutoCloseable {
     }
 
     private void write(ByteBuffer name, Runnable work) {
-        CompletableFuture<Void> done = new CompletableFuture<Void>().completeOnTimeout(null, READERS_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> done = new CompletableFuture<Void>()
+                .completeOnTimeout(null, READERS_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         CompletableFuture<Void> all = underWay.merge(name, done, CompletableFuture::allOf);
         var _ = all.thenRun(() -> underWay.remove(name, all));
         execute(() -> {

@@ -1,22 +1,22 @@
 package org.reachline.cli.checking;
 
-import java.util.function.BooleanSupplier;
-import com.google.common.util.concurrent.Uninterruptibles;
-import org.reachline.model.language.ModelReader;
-import com.google.common.base.Stopwatch;
-import java.time.Duration;
-import org.reachline.platform.concurrent.Interruption;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.check.report.Wording;
 import org.reachline.model.Model;
+import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.LostPartException;
@@ -61,7 +61,11 @@ public final class GraphLoader {
                 return work.apply(manifest);
             } catch (LostPartException _) {
                 awaitNextTry(explorations, trying.elapsed());
-                explore(ModelReader.parse(sources).properties().isEmpty() ? sources.withAgainst(null) : sources.withQuery(ANY_STATE), result);
+                explore(
+                        ModelReader.parse(sources).properties().isEmpty()
+                                ? sources.withAgainst(null)
+                                : sources.withQuery(ANY_STATE),
+                        result);
             }
         }
     }
@@ -70,12 +74,14 @@ public final class GraphLoader {
     private void awaitNextTry(int explorations, Duration spent) {
         Interruption.poll();
         boolean here = venue.cluster().isEmpty();
-        if (explorations == MOST_EXPLORATIONS || (explorations >= LEAST_EXPLORATIONS && (here || spent.compareTo(PATIENCE) > 0))) {
+        if (explorations == MOST_EXPLORATIONS
+                || (explorations >= LEAST_EXPLORATIONS && (here || spent.compareTo(PATIENCE) > 0))) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.DISK_FULL,
                     here
                             ? "the graph could not be kept: neither the store nor a temporary file under --data could take it"
-                            : "the graph could not be kept in " + explorations + " tries: it is larger than the cluster's store, or too few nodes could write it, which their logs would say");
+                            : "the graph could not be kept in " + explorations
+                                    + " tries: it is larger than the cluster's store, or too few nodes could write it, which their logs would say");
         }
         if (!here && explorations > 0) {
             BooleanSupplier over = Interruption.after(FIRST_PAUSE.multipliedBy(1L << (explorations - 1)));

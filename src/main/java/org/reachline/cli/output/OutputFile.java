@@ -38,7 +38,8 @@ final class OutputFile implements AutoCloseable {
             channel = null;
             // Opened a second time, a standard stream would have a position of its own, and be overwritten.
             FileDescriptor inherited = standardStream;
-            stream = new PipeStream(() -> inherited != null ? leftOpen(inherited) : Files.newOutputStream(file, StandardOpenOption.APPEND));
+            stream = new PipeStream(() ->
+                    inherited != null ? leftOpen(inherited) : Files.newOutputStream(file, StandardOpenOption.APPEND));
             return;
         }
         Path named = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
@@ -84,7 +85,7 @@ final class OutputFile implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-stream.close();
+        stream.close();
         if (partial != null) {
             Files.deleteIfExists(partial);
         }

@@ -1,18 +1,20 @@
 package org.reachline.cli.output;
 
-import java.time.Duration;
-import java.util.concurrent.TimeoutException;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import static java.util.Objects.requireNonNull;
-import java.util.concurrent.Executors;
 import java.io.OutputStream;
-import java.util.concurrent.Future;
-import com.google.common.base.Throwables;
-import java.util.concurrent.ExecutorService;
-import org.reachline.platform.concurrent.Interruption;
-import java.util.concurrent.ExecutionException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.reachline.platform.concurrent.Interruption;
+
 /**
  * Opens and writes a pipe on a thread of its own. So the caller's wait for a reader ends at an {@link Interruption}, though the system
  * call does not.
@@ -20,7 +22,8 @@ import java.util.concurrent.Callable;
 final class PipeStream extends OutputStream {
     private static final Duration POLL = Duration.ofMillis(50);
 
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("pipe").factory());
+    private final ExecutorService thread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("pipe").factory());
     private final OutputStream pipe;
 
     PipeStream(Callable<OutputStream> opening) throws IOException {

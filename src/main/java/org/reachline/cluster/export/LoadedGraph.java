@@ -1,6 +1,5 @@
 package org.reachline.cluster.export;
 
-import java.util.stream.Stream;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.export.parquet.GraphStretches;
 import org.reachline.check.export.parquet.StretchWriter;
@@ -86,7 +86,9 @@ final class LoadedGraph implements AutoCloseable {
                 "it has too many stretches");
         return stretches
                 .computeIfAbsent(ids, _ -> {
-                    List<ScratchFile> files = Stream.generate(() -> new ScratchFile(means.scratchFolder())).limit(3).toList();
+                    List<ScratchFile> files = Stream.generate(() -> new ScratchFile(means.scratchFolder()))
+                            .limit(3)
+                            .toList();
                     return new Stretch(files, start(() -> write(loaded, ids, files)));
                 })
                 .edges();
@@ -146,7 +148,9 @@ final class LoadedGraph implements AutoCloseable {
     }
 
     private static long write(StretchWriter writer, IdRange ids, List<ScratchFile> files) {
-        try (OutputStream states = files.get(0).appender(); OutputStream edges = files.get(1).appender(); OutputStream steps = files.get(2).appender()) {
+        try (OutputStream states = files.get(0).appender();
+                OutputStream edges = files.get(1).appender();
+                OutputStream steps = files.get(2).appender()) {
             return writer.write(ids, states, edges, steps);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

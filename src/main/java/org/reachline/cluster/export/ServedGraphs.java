@@ -1,14 +1,15 @@
 package org.reachline.cluster.export;
 
-import org.reachline.states.part.PackedPart;
-import org.reachline.cluster.UnavailableException;
-import org.reachline.states.part.GraphManifest;
-import org.reachline.states.part.PartName;
-import java.util.function.Supplier;
-import org.reachline.cluster.protocol.JobService;
-import org.reachline.states.part.GraphSource;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.store.StoreUnreachableException;
+import org.reachline.states.part.GraphManifest;
+import org.reachline.states.part.GraphSource;
+import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PartName;
+
 /**
  * The kept graphs as a member serves them. A client that hears "absent" has the whole graph computed again, so a member that cannot know
  * sends it to another instead. Thread-safe.

@@ -153,7 +153,8 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
         }
     }
 
-    private long writeHere(IdRange ids, OutputStream states, OutputStream edges, OutputStream steps) throws IOException {
+    private long writeHere(IdRange ids, OutputStream states, OutputStream edges, OutputStream steps)
+            throws IOException {
         long startNanos = System.nanoTime();
         long edgeCount = own.write(ids, states, edges, steps);
         patienceNanos.accumulate(MOST_SLOWNESS * (System.nanoTime() - startNanos));
@@ -170,7 +171,8 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
     private Optional<Long> fetch(String node, IdRange ids, List<OutputStream> files) throws IOException {
         long[] lengths = new long[files.size()];
         try (ScratchFile bytes = new ScratchFile(scratchFolder)) {
-            while (ask(new StretchRequest(node, job, graph(), ids, bytes.length())) instanceof StretchReply.Bytes next) {
+            while (ask(new StretchRequest(node, job, graph(), ids, bytes.length()))
+                    instanceof StretchReply.Bytes next) {
                 bytes.append(ByteBuffer.wrap(next.bytes()));
                 lengths[next.file()] += next.bytes().length;
                 if (next.edges() != null) {

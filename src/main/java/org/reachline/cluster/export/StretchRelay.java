@@ -25,7 +25,7 @@ public final class StretchRelay implements GraphService {
     public StretchRelay(Transport transport, JobService jobs, GraphSource graphs) {
         this.transport = transport;
         this.jobs = jobs;
-        this.graphs = new ServedGraphs(graphs, jobs);
+        this.graphs = new ServedGraphs(graphs.searching(), jobs);
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.reachline.cluster.export;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.export.parquet.StretchWriter;
 
 /** A node's answer to a {@link StretchRequest}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)

@@ -1,12 +1,11 @@
 package org.reachline.platform.store;
 
-import java.util.function.Function;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.function.Function;
 
 /**
  * Stores large values in pieces, which a cluster's store spreads over all its nodes. Thread-safe.
@@ -33,9 +32,11 @@ public final class PiecewiseStore implements Store {
     @Override
     public Optional<byte[]> get(byte[] key) {
         // A head that this process has kept may be that of a value which has since lost a piece, and been replaced.
-        return store.get(key).flatMap(head -> join(key, head, store::get).or(() -> store.getLatest(key)
-                .filter(latest -> !Arrays.equals(latest, head))
-                .flatMap(latest -> join(key, latest, store::get))));
+        return store.get(key)
+                .flatMap(head -> join(key, head, store::get)
+                        .or(() -> store.getLatest(key)
+                                .filter(latest -> !Arrays.equals(latest, head))
+                                .flatMap(latest -> join(key, latest, store::get))));
     }
 
     @Override

@@ -1,12 +1,11 @@
 package org.reachline.platform.store;
 
-import java.util.function.Function;
-import com.google.common.collect.Sets;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -22,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.store.StoreRequest.Reply;
@@ -128,8 +128,13 @@ public final class ReplicatedStore implements Store, AutoCloseable {
             Reading reading = fetch(key, line, ConcurrentHashMap.newKeySet(), READ_TIMEOUT);
             if (reading.value().isEmpty()
                     && (reading.silent().containsAll(layout.homes(name))
-                            || !layout.choose(name, peer -> !line.contains(peer) || reading.silent().contains(peer)).durable())) {
-                throw new StoreUnreachableException(reading.silent().stream().map(Peer::name).sorted().toList());
+                            || !layout.choose(
+                                            name,
+                                            peer -> !line.contains(peer)
+                                                    || reading.silent().contains(peer))
+                                    .durable())) {
+                throw new StoreUnreachableException(
+                        reading.silent().stream().map(Peer::name).sorted().toList());
             }
             return reading.value();
         });
@@ -207,7 +212,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                             if (answered.value() != null) {
                                 value.complete(Optional.of(answered.value()));
                             } else {
- silent.remove(holder);
+                                silent.remove(holder);
                                 var _ = value.completeOnTimeout(
                                         Optional.empty(), afterFirstMiss.toMillis(), TimeUnit.MILLISECONDS);
                             }

@@ -1,7 +1,7 @@
 package org.reachline.platform.store;
 
-import java.util.function.Function;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * A size-limited cache of recomputable values, keyed by canonical bytes. Thread-safe; calls may block.
@@ -18,7 +18,9 @@ public interface Store {
         }
 
         @Override
-        public boolean put(byte[] key, byte[] value) { return false; }
+        public boolean put(byte[] key, byte[] value) {
+            return false;
+        }
     };
 
     /** Looks up a key, which starts with the kind of its value and that kind's format version. */

@@ -69,7 +69,9 @@ final class StoreLayout {
     /** Returns the homes, and then the nodes that take their place in turn, until it has about so many. */
     List<Peer> firstInLine(String name, int count) {
         List<Peer> line = new ArrayList<>();
-        for (List<Peer> next = homes(name); !next.isEmpty() && line.size() < count; next = choose(name, line::contains).holders()) {
+        for (List<Peer> next = homes(name);
+                !next.isEmpty() && line.size() < count;
+                next = choose(name, line::contains).holders()) {
             line.addAll(next);
         }
         return line;

@@ -64,7 +64,11 @@ public final class Spaces {
     }
 
     private static Cache<LocalNet, SpaceOutcome> newCache() {
-        return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(CACHED_BYTES).weigher(Spaces::weigh).build();
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(CACHED_BYTES)
+                .weigher(Spaces::weigh)
+                .build();
     }
 
     private static int weigh(LocalNet net, SpaceOutcome survey) {

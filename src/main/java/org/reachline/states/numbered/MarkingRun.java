@@ -1,11 +1,12 @@
 package org.reachline.states.numbered;
 
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.ScratchFile;
@@ -22,78 +23,71 @@ import org.reachline.states.symbolic.SortedLevels;
 /**
  * Where the sorted markings of one part lie in a file of words. Each has its key, its number of states and its set in the {@link
  * RankedSets}.
- *
- * @param timedPlaces the model's index of each timed place, in the order of their clocks
  */
-@SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
-record MarkingRun(int configuration, int[] timedPlaces, long start, int rows) {
+record MarkingRun(int configuration, long start, int rows) {
     /** Writes parts into the files of a graph. Thread-safe. */
     record Writer(Nets nets, ScratchFile runs, ScratchFile sets, MemoryPool memory) {
-        /** Writes a part of a section, with the keys that its configuration has in the graph. */
-        MarkingRun write(GraphPart part, GraphManifest.Section section, MarkingKeys keys) {
-            // The part's order is that of whichever task was explored first.
+        /** Writes a part of a section, with the keys and the order of timed places that its configuration has in the graph. */
+        MarkingRun write(GraphPart part, GraphManifest.Section section, MarkingKeys keys, int[] timedPlaces) {
             int[] inPart = new PlacedPart(part, section.configuration(), section.places()).timedPlaces();
-            int[] timedPlaces = Arrays.stream(inPart).sorted().toArray();
+            boolean sameOrder = Arrays.equals(inPart, timedPlaces);
             KeyedMarkings markings = new KeyedMarkings(part.markings(), keys, section.places());
-            try (SortedLevels sorted = new SortedLevels(part.sets(), memory)) {
-                IndexedNet net = nets.get(section.configuration());
-                // Markings that share a set have clocks with the same stops, but may differ in how the model orders those.
-                Map<IntList, Integer> known = new HashMap<>();
-                int[] copies = new int[markings.size()];
-                int[] tokens = new int[keys.placeCount()];
-                int[] positions = new int[keys.placeCount()];
-                for (int row = 0; row < markings.size(); row++) {
-                    IntArrayList clocksAndSet = new IntArrayList();
-                    if (timedPlaces.length > 0) {
-                        markings.unpack(row, tokens);
-                        addClocks(inPart, timedPlaces, tokens, positions, clocksAndSet);
-                    }
-                    int set = markings.setOf(row);
-                    clocksAndSet.add(set);
-                    copies[row] = known.computeIfAbsent(clocksAndSet, key -> {
-                        Interruption.poll();
-                        return sorted.add(
-                                set,
-                                key.subList(0, key.size() - 1).toIntArray(),
-                                Arrays.stream(timedPlaces).filter(place -> tokens[place] > 0).mapToLong(net::stop).toArray());
-                    });
-                }
-                return new MarkingRun(
-                        section.configuration(),
-                        timedPlaces,
-                        write(markings, sorted.diagrams(), copies),
-                        markings.size());
-            }
-        }
-
-        /** Adds the position that each of a marking's clocks has in the part, in the model's order. */
-        private static void addClocks(int[] inPart, int[] inModel, int[] tokens, int[] positions, IntList clocks) {
-            int next = 0;
-            for (int place : inPart) {
-                positions[place] = tokens[place] > 0 ? next++ : -1;
-            }
-            for (int place : inModel) {
-                if (positions[place] >= 0) {
-                    clocks.add(positions[place]);
+            IndexedNet net = nets.get(section.configuration());
+            LongArrayList rows = new LongArrayList(markings.size() * MarkingTable.strideOf(keys));
+            int[] tokens = new int[keys.placeCount()];
+            for (int row = 0; row < markings.size(); ) {
+                try (SortedLevels sorted = new SortedLevels(part.sets(), memory)) {
+                    // Markings that share a set have clocks with the same stops, but another order may move those
+                    // differently.
+                    Map<IntList, Integer> known = new HashMap<>();
+                    IntList copies = new IntArrayList();
+                    do {
+                        int marking = row;
+                        IntArrayList key = IntArrayList.of(markings.setOf(marking));
+                        if (!sameOrder) {
+                            markings.unpack(marking, tokens);
+                            key.addElements(1, positions(marked(timedPlaces, tokens), marked(inPart, tokens)));
+                        }
+                        copies.add((int) known.computeIfAbsent(key, _ -> {
+                            Interruption.poll();
+                            markings.unpack(marking, tokens);
+                            int[] clocks = marked(timedPlaces, tokens);
+                            return sorted.add(
+                                    markings.setOf(marking),
+                                    positions(clocks, marked(inPart, tokens)),
+                                    Arrays.stream(clocks).mapToLong(net::stop).toArray());
+                        }));
+                    } while (++row < markings.size() && !sorted.isFull());
+                    addRows(markings, row - copies.size(), sorted.diagrams(), copies, rows);
                 }
             }
+            return new MarkingRun(section.configuration(), runs.append(rows), markings.size());
         }
 
-        private long write(KeyedMarkings markings, PartDiagrams diagrams, int[] copies) {
+        private static int[] marked(int[] places, int[] tokens) {
+            return Arrays.stream(places).filter(place -> tokens[place] > 0).toArray();
+        }
+
+        private static int[] positions(int[] places, int[] among) {
+            return Arrays.stream(places)
+                    .map(place -> Ints.indexOf(among, place))
+                    .toArray();
+        }
+
+        private void addRows(
+                KeyedMarkings markings, int firstRow, PartDiagrams diagrams, IntList copies, LongArrayList rows) {
             LongArrayList setWords = RankedSets.wordsOf(diagrams);
             long firstSet = sets.append(setWords) + setWords.size() - diagrams.setCount();
             long[] sizes = diagrams.sizes();
             int keyWords = markings.keys().words();
-            LongArrayList rows = new LongArrayList(markings.size() * MarkingTable.strideOf(markings.keys()));
-            for (int row = 0; row < markings.size(); row++) {
+            for (int index = 0; index < copies.size(); index++) {
                 for (int word = 0; word < keyWords; word++) {
-                    rows.add(markings.word(row, word));
+                    rows.add(markings.word(firstRow + index, word));
                 }
-                int set = copies[row];
+                int set = copies.getInt(index);
                 rows.add(sizes[diagrams.rootOf(set)]);
                 rows.add(firstSet + set);
             }
-            return runs.append(rows);
         }
     }
 }

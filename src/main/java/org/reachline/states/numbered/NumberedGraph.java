@@ -28,7 +28,7 @@ import org.reachline.states.part.PartName;
  * The states of a model's kept graph, with ids from 0 and without gaps. It lies in temporary files, and so may be larger than the memory.
  * Thread-safe, but it is closed only once nobody reads it.
  *
- * <p>States are <i>ranked</i> by their configuration, then by their tokens, place by place, and then by their clocks, in the same order.
+ * <p>States are <i>ranked</i> by their configuration, then by their tokens, place by place, and then by their clocks, in the {@link ClockOrders}.
  * A state's id is its rank less that of the initial state, where the first rank follows the last. So ids do not depend on who found
  * the states, or on how they were cut into parts.
  */
@@ -41,6 +41,8 @@ public final class NumberedGraph implements AutoCloseable {
 
     /** A part is held in several forms on its way into the files. */
     private static final int HEAP_PER_SCRATCH_BYTE = 3;
+
+    private static final long BYTES_FOR_REWRITING = 32 << 20;
 
     final Nets nets;
     final RankedSets sets;
@@ -89,6 +91,7 @@ public final class NumberedGraph implements AutoCloseable {
         this.arena = arena;
         nets = new Nets(Task.of(model));
         states = manifest.states();
+        int[][] clockOrders = ClockOrders.of(model);
         List<MarkingKeys> keys =
                 manifest.sections().stream().map(NumberedGraph::keysOf).toList();
         List<Reading> readings = Streams.zip(
@@ -104,12 +107,17 @@ public final class NumberedGraph implements AutoCloseable {
             ListMultimap<Integer, MarkingRun> runs = Multimaps.index(
                     Parallel.map(
                             readings,
-                            means.threadsFor(HEAP_PER_SCRATCH_BYTE
-                                    * manifest.parts().stream()
-                                            .mapToLong(NumberedGraph::scratchBytes)
-                                            .max()
-                                            .orElse(1)),
-                            next -> writer.write(source.load(next.part()), next.section(), next.keys())),
+                            means.threadsFor(BYTES_FOR_REWRITING
+                                    + HEAP_PER_SCRATCH_BYTE
+                                            * manifest.parts().stream()
+                                                    .mapToLong(NumberedGraph::scratchBytes)
+                                                    .max()
+                                                    .orElse(1)),
+                            next -> writer.write(
+                                    source.load(next.part()),
+                                    next.section(),
+                                    next.keys(),
+                                    clockOrders[next.section().configuration()])),
                     MarkingRun::configuration);
             sets = new RankedSets(setFile.map(arena));
             MemorySegment runWords = runFile.map(merging);
@@ -125,7 +133,7 @@ public final class NumberedGraph implements AutoCloseable {
                             new MarkingTable(
                                     section.configuration(),
                                     keys.get(index),
-                                    own.getFirst().timedPlaces(),
+                                    clockOrders[section.configuration()],
                                     rows.map(arena),
                                     rank));
                 }

@@ -10,6 +10,11 @@ public interface GraphSource {
     /** Returns what is stored under a part's name, which may be damaged. */
     Optional<PackedPart> get(PartName name);
 
+    /** Returns the same graphs for a reader that cannot do without them. Its look-ups may take longer, and fail if they cannot tell. */
+    default GraphSource searching() {
+        return this;
+    }
+
     /** Throws {@link LostPartException} unless the part is there and whole. */
     default GraphPart load(PartName name) {
         return get(name).flatMap(PackedPart::unpack).orElseThrow(LostPartException::new);

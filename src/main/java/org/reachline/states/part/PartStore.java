@@ -1,10 +1,10 @@
 package org.reachline.states.part;
 
-import org.reachline.platform.concurrent.Parallel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
 import java.util.Optional;
+import org.reachline.platform.concurrent.Parallel;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.PiecewiseStore;
 import org.reachline.platform.store.Store;
@@ -35,15 +35,17 @@ public final class PartStore implements GraphSource {
 
     /** Reads all parts of a graph to tell. One that is too large for the store evicts its own first parts. */
     public boolean holds(GraphManifest graph) {
-        return !Parallel.map(graph.parts(), READERS, name -> get(name).isPresent()).contains(false);
+        return !Parallel.map(graph.parts(), READERS, name -> get(name).isPresent())
+                .contains(false);
     }
 
-    /** Returns the same graphs for a reader that cannot do without them. Its look-ups are those of {@link Store#search}. */
+    @Override
     public GraphSource searching() {
         return new GraphSource() {
             @Override
             public Optional<GraphManifest> manifest(byte[] subject) {
-                return store.search(Bytes.concat(MANIFEST, subject)).map(bytes -> Cbor.read(bytes, GraphManifest.class));
+                return store.search(Bytes.concat(MANIFEST, subject))
+                        .map(bytes -> Cbor.read(bytes, GraphManifest.class));
             }
 
             @Override

@@ -15,6 +15,8 @@ import org.reachline.states.part.PartDiagrams;
  * level, or stops later than the earlier ones of that level. Any other gets a level of its own, which few sets need.
  */
 public final class SortedLevels implements AutoCloseable {
+    private static final long MOST_BYTES = 16 << 20;
+
     private final MemoryAccount memory;
     private final PartDiagrams original;
     private final PartLoader loader;
@@ -51,6 +53,11 @@ public final class SortedLevels implements AutoCloseable {
             return copyOriginal.applyAsInt(set);
         }
         return copyRewritten.applyAsInt(loader.load(set, stops, moved, levels));
+    }
+
+    /** Rewritten sets can be many times the size of a part's own. Once this is true, the rest should go to another instance. */
+    public boolean isFull() {
+        return memory.heldBytes() > MOST_BYTES;
     }
 
     @Override

@@ -378,7 +378,7 @@ final class GraphReuseTest {
 
             @Override
             public boolean put(byte[] key, byte[] value) {
-return store.put(key, value);
+                return store.put(key, value);
             }
         };
         try (StoredResults results = new StoredResults(slowToRead)) {

@@ -85,7 +85,9 @@ class SharedVerdictsTest {
             }
 
             @Override
-            public boolean put(byte[] key, byte[] value) { return false; }
+            public boolean put(byte[] key, byte[] value) {
+                return false;
+            }
         };
         MemoryPool memory = new MemoryPool(1 << 28);
         try (Planner planner = new Planner(store, memory);

@@ -56,11 +56,12 @@ final class WarmStoreTest {
             }
 
             @Override
-public boolean put(byte[] key, byte[] value) {
+            public boolean put(byte[] key, byte[] value) {
                 if (kind.equals("graph") || kind.equals("stage")) {
                     failAt(key);
                 }
-return true;}
+                return true;
+            }
 
             private void failAt(byte[] key) {
                 if (new String(key, StandardCharsets.ISO_8859_1).contains(kind)) {

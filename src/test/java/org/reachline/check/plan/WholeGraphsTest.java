@@ -15,11 +15,14 @@ import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Store;
+import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartStore;
 import org.reachline.testing.DenseModels;
@@ -100,6 +103,36 @@ class WholeGraphsTest {
 
         assertThat(new PartStore(whole).manifest(WholeGraphs.subjectOf(parsed.model())))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a.busy", "a.busy and a.idle"})
+    void aQueryFindsTheGraphBesideConfigurationsThatAreNeverEntered(String guard) {
+        Sources sources = Models.sources("""
+                module M { place idle = 1, busy  transition go : idle[1, 3] -> busy  transition back : busy[2, 4] -> idle }
+                configuration Base { instance a : M }
+                configuration Day extends Base { }  configuration Night extends Base { instance b : M }
+                initial Day  switch dusk : Day -> Night when %s
+                """.formatted(guard));
+
+        Store store = new MemoryStore();
+        try (LocalChecker checker = new LocalChecker(folder, store, 1, 1 << 28)) {
+            checker.check("model", () -> ModelReader.parse(sources), KEEPING)
+                    .result()
+                    .join();
+        }
+
+        Model model = ModelReader.read(sources);
+        Model asked = new Model(
+                model.configurations().subList(1, 3),
+                List.of(model.switches().getFirst().between(0, 1)),
+                model.rules(),
+                0);
+        assertThat(new WholeGraphs(new PartStore(store))
+                        .of(CanonicalTask.decode(
+                                CanonicalTask.of(Task.of(asked)).bytes()))
+                        .map(GraphManifest::states))
+                .contains((long) keptStates(store, model).size());
     }
 
     private static List<State> keptStates(Store store, Model model) {

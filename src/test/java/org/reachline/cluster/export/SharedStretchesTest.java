@@ -34,7 +34,6 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
-import org.reachline.states.numbered.EdgeAction;
 import org.reachline.states.numbered.IdRange;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.states.part.PartStore;
@@ -172,7 +171,8 @@ class SharedStretchesTest {
         ByteArrayOutputStream states = new ByteArrayOutputStream();
         ByteArrayOutputStream edges = new ByteArrayOutputStream();
         try {
-            ByteArrayOutputStream steps = new ByteArrayOutputStream(); long edgeCount = writer.write(ids, states, edges, steps);
+            ByteArrayOutputStream steps = new ByteArrayOutputStream();
+            long edgeCount = writer.write(ids, states, edges, steps);
             return List.of(
                     ByteBuffer.wrap(states.toByteArray()),
                     ByteBuffer.wrap(edges.toByteArray()),

@@ -3,12 +3,15 @@ package org.reachline.platform.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,9 +30,10 @@ final class PiecewiseStoreTest {
                 }
 
                 @Override
-public boolean put(byte[] key, byte[] value) {
+                public boolean put(byte[] key, byte[] value) {
                     writes.add(() -> entries.put(ByteBuffer.wrap(key), value));
-return true;}
+                    return true;
+                }
             },
             PIECE_BYTES);
 
@@ -69,5 +73,29 @@ return true;}
         random.nextBytes(value);
         store.put(KEY, value);
         return value;
+    }
+
+    @Test
+    void storingAValueAgainMendsItForAReaderWithTheEarlierHead() {
+        byte[] value = put(35);
+        writes.removeFirst();
+        writes.forEach(Runnable::run);
+        writes.clear();
+
+        store.put(KEY, value);
+        writes.removeLast();
+        writes.forEach(Runnable::run);
+
+        assertThat(store.get(KEY)).contains(value);
+    }
+
+    @Test
+    void aValueWhosePieceIsRefusedReplacesNothing(@TempDir Path folder) {
+        Store small = new PiecewiseStore(new FolderStore(folder, 1 << 20), 1 << 20);
+        small.put(KEY, KEY);
+
+        small.put(KEY, new byte[1 << 20]);
+
+        assertThat(small.get(KEY)).contains(KEY);
     }
 }

@@ -1,8 +1,12 @@
 package org.reachline.platform.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -10,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
@@ -22,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.OpenPaths;
 import org.reachline.testing.ReleasedFiles;
@@ -165,6 +172,65 @@ final class ReplicatedStoreTest {
                 assertThat(stores).allMatch(store -> store.get(key).isEmpty());
             });
         }
+    }
+
+    @Test
+    void aSearchCallsNoValueAbsentThatItsHoldersHave() {
+        start("a", "b", "c", "d");
+        assertThat(stores.getFirst().put(key(0), VALUE)).isTrue();
+        List<Peer> homes = new StoreLayout(peers).homes(EntryNames.of(key(0)));
+        Set<Peer> cutOff = ConcurrentHashMap.newKeySet();
+        Store reader = outsider(cutOff);
+
+        // One reader meets all cuts in turn, so it also suspects nodes that are back.
+        for (Set<Peer> cut : Sets.powerSet(ImmutableSet.copyOf(peers))) {
+            cutOff.clear();
+            cutOff.addAll(cut);
+            if (cut.containsAll(homes)) {
+                assertThatThrownBy(() -> reader.search(key(0))).isInstanceOf(StoreUnreachableException.class);
+            } else {
+                assertThat(reader.search(key(0))).contains(VALUE);
+            }
+        }
+        cutOff.clear();
+        assertThat(reader.search(key(0))).contains(VALUE);
+        assertThat(reader.search(key(1))).isEmpty();
+    }
+
+    @Test
+    void aSearchFindsWhatAWriterHasPutBesideItsHomes() {
+        start("a", "b", "c", "d", "e");
+
+        assertThat(outsider(Set.copyOf(new StoreLayout(peers).homes(EntryNames.of(key(0)))))
+                        .put(key(0), VALUE))
+                .isTrue();
+
+        assertThat(stores).allSatisfy(store -> assertThat(store.search(key(0))).contains(VALUE));
+    }
+
+    @Test
+    void anUpdateDoesNotTakeSilenceForAnEmptyValue() {
+        start("a", "b", "c", "d");
+        stores.getFirst().put(key(0), VALUE);
+
+        outsider(Set.copyOf(new StoreLayout(peers).homes(EntryNames.of(key(0)))))
+                .update(key(0), old -> old.orElse(new byte[0]));
+
+        assertThat(peers)
+                .allSatisfy(peer ->
+                        assertThat(disk(peer.name()).get(key(0)).orElse(VALUE)).isEqualTo(VALUE));
+    }
+
+    /** Starts a node that holds nothing, and whose requests to some others fail. */
+    private Store outsider(Set<Peer> cutOff) {
+        Transport links = network.join("outsider");
+        Transport cut = Reflection.newProxy(
+                Transport.class,
+                (_, method, arguments) -> method.getName().equals("call") && cutOff.contains((Peer) arguments[0])
+                        ? CompletableFuture.failedFuture(new IOException("no link"))
+                        : method.invoke(links, arguments));
+        stores.add(ReplicatedStore.start(cut, disk("outsider"), () -> peers));
+        return stores.getLast();
     }
 
     private void start(String... machines) {

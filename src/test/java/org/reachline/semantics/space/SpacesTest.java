@@ -40,9 +40,10 @@ class SpacesTest {
         }
 
         @Override
-public boolean put(byte[] key, byte[] value) {
+        public boolean put(byte[] key, byte[] value) {
             stored.put(ByteBuffer.wrap(key), value);
-return true;}
+            return true;
+        }
     };
 
     @Test

@@ -93,9 +93,10 @@ class PackedGraphsTest {
             }
 
             @Override
-public boolean put(byte[] key, byte[] value) {
+            public boolean put(byte[] key, byte[] value) {
                 entries.put(ByteBuffer.wrap(key), value);
-return true;}
+                return true;
+            }
         };
         byte[] encoding = new PackedGraphs(task, store).chooseEncoding();
 

@@ -120,7 +120,10 @@ class NumberedGraphTest {
             List<State> sorted = new ArrayList<>(byIds);
             sorted.sort(Comparator.comparing(State::marking, Arrays::compare)
                     .thenComparing(
-                            State::clocks, Arrays::compare));
+                            state -> Arrays.stream(ClockOrders.of(model)[0])
+                                    .mapToLong(place -> state.clocks()[place])
+                                    .toArray(),
+                            Arrays::compare));
             Collections.rotate(sorted, -sorted.indexOf(State.declared(model, 0)));
 
             assertThat(byIds).isEqualTo(sorted);
@@ -135,8 +138,18 @@ class NumberedGraphTest {
                 configuration C { instance x : M(3, 4)  instance y : M(2, 5)  instance z : M(4, 3)  %s }
                 """;
 
+        MemoryStore store = new MemoryStore();
+        KeptGraphs.of(text.formatted("invariant i : %1$s.a or %1$s.b".formatted(station)), store, folder)
+                .close();
+        PartStore parts = new PartStore(store);
+        Model model = Models.parse(text.formatted(""));
+
         try (NumberedGraph plain = KeptGraphs.of(text.formatted(""), folder);
-                NumberedGraph revised = KeptGraphs.of(text.formatted("invariant i : %1$s.a or %1$s.b".formatted(station)), folder)) {
+                NumberedGraph revised = KeptGraphs.load(
+                        model, parts.manifest(WholeGraphs.subjectOf(model)).orElseThrow(), parts, folder)) {
+            assertThat(ImmutableMultiset.copyOf(Recording.of(revised).edges.entries()))
+                    .isEqualTo(
+                            ImmutableMultiset.copyOf(Recording.of(plain).edges.entries()));
             assertThat(Recording.of(revised).states).isEqualTo(Recording.of(plain).states);
             assertThat(revised.numbering()).isEqualTo(plain.numbering());
         }

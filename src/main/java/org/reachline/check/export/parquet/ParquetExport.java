@@ -1,14 +1,14 @@
 package org.reachline.check.export.parquet;
 
-import com.google.common.collect.Lists;
-import java.nio.file.Path;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileLock;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -173,7 +173,8 @@ public final class ParquetExport {
                 }
             }
             receipts.sort(Comparator.comparingLong(receipt -> receipt.ids().first()));
-            List<Path> lists = Lists.transform(receipts, receipt -> folder.draftOf(receipt.steps().path()));
+            List<Path> lists = Lists.transform(
+                    receipts, receipt -> folder.draftOf(receipt.steps().path()));
             FileEntry steps = draft.finish(StepRows.write(lists, writer.graph(), draft.stream, folder.path()));
             discardAllBut(own);
             for (StretchReceipt receipt : own) {
@@ -223,8 +224,9 @@ public final class ParquetExport {
 
     private StretchReceipt write(IdRange ids) throws IOException {
         try (ExportFolder.Draft states = folder.new Draft(ExportFolder.pathOf(ExportFolder.STATES, ids.first()));
-                ExportFolder.Draft edges = folder.new Draft(ExportFolder.pathOf(ExportFolder.EDGES, ids.first())); ExportFolder.Draft steps = folder.new Draft(ExportFolder.stepListOf(ids.first()))) {
- long edgeCount = writer.write(ids, states.stream, edges.stream, steps.stream);
+                ExportFolder.Draft edges = folder.new Draft(ExportFolder.pathOf(ExportFolder.EDGES, ids.first()));
+                ExportFolder.Draft steps = folder.new Draft(ExportFolder.stepListOf(ids.first()))) {
+            long edgeCount = writer.write(ids, states.stream, edges.stream, steps.stream);
             StretchReceipt receipt = new StretchReceipt(
                     StretchReceipt.VERSION,
                     writer.graph(),

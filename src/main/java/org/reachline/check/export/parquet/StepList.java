@@ -1,24 +1,25 @@
 package org.reachline.check.export.parquet;
 
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
-import java.io.BufferedOutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.io.DataOutputStream;
-import java.io.OutputStream;
-import java.util.List;
-import java.util.function.Consumer;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import org.reachline.states.numbered.EdgeAction;
-import java.io.IOException;
+
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.DataInput;
+import java.io.DataInputStream;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.reachline.states.numbered.EdgeAction;
 
 /** The form in which steps wait on a disk until their table is written, since a graph may have more than the heap holds. */
 final class StepList {
@@ -54,7 +55,8 @@ final class StepList {
     }
 
     static void read(Path file, Consumer<EdgeAction> reader) throws IOException {
-        try (DataInputStream input = new DataInputStream(new BufferedInputStream(new ZstdInputStreamNoFinalizer(Files.newInputStream(file))))) {
+        try (DataInputStream input = new DataInputStream(
+                new BufferedInputStream(new ZstdInputStreamNoFinalizer(Files.newInputStream(file))))) {
             for (Optional<EdgeAction> next = read(input); next.isPresent(); next = read(input)) {
                 reader.accept(next.orElseThrow());
             }
@@ -88,7 +90,8 @@ final class StepList {
                 input.readFully(bytes);
                 names.add(new String(bytes, UTF_8));
             }
-            return Optional.of(count == SWITCH ? new EdgeAction(List.of(), names.getFirst()) : new EdgeAction(names, null));
+            return Optional.of(
+                    count == SWITCH ? new EdgeAction(List.of(), names.getFirst()) : new EdgeAction(names, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

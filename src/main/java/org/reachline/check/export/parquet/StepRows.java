@@ -1,19 +1,16 @@
 package org.reachline.check.export.parquet;
 
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
-import java.nio.file.Path;
-import org.reachline.platform.concurrent.Interruption;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.io.ColumnIOFactory;
@@ -21,6 +18,7 @@ import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.numbered.EdgeAction;
 
 /** Writes the table that says what the number of each step in the edges stands for. */
@@ -39,13 +37,17 @@ final class StepRows {
 
     /** Writes each step of some {@link StepList lists} once, sorted by their labels, and returns how many they are. */
     static long write(List<Path> lists, String graph, OutputStream output, Path scratchFolder) throws IOException {
-        try (StepSorter byId = new StepSorter(Comparator.comparingLong(EdgeAction::id).thenComparing(EdgeAction::label), scratchFolder);
-                StepSorter byLabel = new StepSorter(Comparator.comparing(EdgeAction::label).thenComparingLong(EdgeAction::id), scratchFolder)) {
+        try (StepSorter byId = new StepSorter(
+                        Comparator.comparingLong(EdgeAction::id).thenComparing(EdgeAction::label), scratchFolder);
+                StepSorter byLabel = new StepSorter(
+                        Comparator.comparing(EdgeAction::label).thenComparingLong(EdgeAction::id), scratchFolder)) {
             for (Path list : lists) {
                 StepList.read(list, byId::add);
             }
             long count = 0;
-            for (PeekingIterator<EdgeAction> actions = Iterators.peekingIterator(byId.sorted()); actions.hasNext(); count++) {
+            for (PeekingIterator<EdgeAction> actions = Iterators.peekingIterator(byId.sorted());
+                    actions.hasNext();
+                    count++) {
                 EdgeAction action = actions.next();
                 requireOwnNumber(!actions.hasNext() || actions.peek().id() != action.id(), action);
                 byLabel.add(action);

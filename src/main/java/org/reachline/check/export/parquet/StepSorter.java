@@ -1,23 +1,23 @@
 package org.reachline.check.export.parquet;
 
-import java.util.Iterator;
-import java.nio.ByteBuffer;
-import org.reachline.platform.store.ScratchFile;
-import java.util.SortedSet;
-import com.google.common.io.ByteStreams;
-import java.util.Comparator;
 import com.google.common.collect.Iterators;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import org.reachline.platform.concurrent.Interruption;
-import java.util.TreeSet;
-import org.reachline.states.numbered.EdgeAction;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.collect.PeekingIterator;
+import com.google.common.io.ByteStreams;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.store.ScratchFile;
+import org.reachline.states.numbered.EdgeAction;
 
 /** Sorts steps and drops the repeated ones, on a disk if they are many. One thread uses it. */
 final class StepSorter implements AutoCloseable {
@@ -89,10 +89,13 @@ final class StepSorter implements AutoCloseable {
 
     private Iterator<EdgeAction> readBlock(long start, long end) {
         ByteArrayDataInput bytes = ByteStreams.newDataInput(file.read(start, Math.toIntExact(end - start)));
-        return IntStream.range(0, bytes.readInt()).mapToObj(_ -> StepList.read(bytes).orElseThrow()).iterator();
+        return IntStream.range(0, bytes.readInt())
+                .mapToObj(_ -> StepList.read(bytes).orElseThrow())
+                .iterator();
     }
 
     private static long heapOf(EdgeAction action) {
-        return 2L * action.label().length() + BYTES_PER_OBJECT * (action.transitions().size() + 3L);
+        return 2L * action.label().length()
+                + BYTES_PER_OBJECT * (action.transitions().size() + 3L);
     }
 }

@@ -13,12 +13,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.reachline.check.report.Json;
 import org.reachline.platform.store.Checksum;
-import org.reachline.states.numbered.EdgeAction;
 import org.reachline.states.numbered.IdRange;
 
 /** Notes that the files of a stretch of states are finished and synced, so that an export which goes on need not write them again. */
-record StretchReceipt(
-        int version, String graph, IdRange ids, FileEntry states, FileEntry edges, FileEntry steps) {
+record StretchReceipt(int version, String graph, IdRange ids, FileEntry states, FileEntry edges, FileEntry steps) {
     static final int VERSION = 2;
 
     private static final Pattern BEGINNING = Pattern.compile("\\{\"version\":\\d+,\"graph\":\"");

@@ -2,8 +2,6 @@ package org.reachline.check.export.parquet;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
-import org.reachline.states.numbered.EdgeAction;
 import org.reachline.states.numbered.IdRange;
 
 /** Makes the three files of any stretch of a graph's states: the states, the edges that leave them, and a list of those edges' steps. Thread-safe. */

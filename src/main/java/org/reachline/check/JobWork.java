@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import org.reachline.model.task.Work;
  * What a job really did, and the wall time that it took.
  *
  * @param savedCpuSeconds the processor time that it had taken to compute what came from the store instead
+ * @param graphMissing whether it was to keep its graph, and the store does not have all of that
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record JobWork(
@@ -19,7 +21,8 @@ public record JobWork(
         long resumedStates,
         long bytesSent,
         double savedCpuSeconds,
-        double seconds) {
+        double seconds,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean graphMissing) {
     public static JobWork of(Work work, Duration elapsed) {
         return new JobWork(
                 work.exploredStates(),
@@ -29,6 +32,20 @@ public record JobWork(
                 work.resumedStates(),
                 work.bytesSent(),
                 work.savedMillis() / 1000.0,
-                elapsed.toMillis() / 1000.0);
+                elapsed.toMillis() / 1000.0,
+                false);
+    }
+
+    JobWork withoutGraph() {
+        return new JobWork(
+                exploredStates,
+                componentsBuilt,
+                componentsReused,
+                configurationsReused,
+                resumedStates,
+                bytesSent,
+                savedCpuSeconds,
+                seconds,
+                true);
     }
 }

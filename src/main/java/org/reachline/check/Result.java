@@ -79,6 +79,22 @@ public sealed interface Result {
             return Status.COMPLETE;
         }
 
+        /** Returns the same result, which says that the graph it was to keep is missing. */
+        public Complete withoutGraph() {
+            return new Complete(
+                    model,
+                    job,
+                    states,
+                    edges,
+                    deadlock,
+                    configurations,
+                    properties,
+                    undecided,
+                    warnings,
+                    work.withoutGraph(),
+                    against);
+        }
+
         /** Returns those of all configurations, and then those of the properties. */
         public List<Counterexample> counterexamples() {
             return Stream.concat(

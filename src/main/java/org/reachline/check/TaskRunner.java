@@ -34,8 +34,8 @@ public interface TaskRunner {
         return 0;
     }
 
-    /** Publishes a model's whole graph, if those of the answered tasks that cover it are kept. It never fails. */
-    default CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
-        return CompletableFuture.completedFuture(null);
+    /** Publishes a model's whole graph, if those of the answered tasks that cover it are kept. Tells whether the store has all its states, and never fails. */
+    default CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover) {
+        return CompletableFuture.completedFuture(false);
     }
 }

@@ -48,10 +48,15 @@ public interface Exploration {
     }
 
     /**
-     * Returns, once the outcome is complete, the graph that its owners have stored, if they were to keep it and all could.
+     * Returns, once the states are {@link #counted}, the graph that its owners have stored, if they were to keep it and all could.
      */
     default Optional<GraphManifest> keptGraph() {
         return Optional.empty();
+    }
+
+    /** Completes when all states are counted, before any claim is judged. It may never complete. */
+    default CompletableFuture<?> counted() {
+        return outcome();
     }
 
     /** Asks for the {@link #markings} however long they take to list. It has no effect once the states are being counted. */

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -75,7 +76,10 @@ final class JobDriver implements Job {
     private volatile @Nullable FollowUps followUps;
 
     /** The result waits for it, so that whoever has the result finds the graph. */
-    private CompletableFuture<Void> graphKept = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Boolean> graphKept = CompletableFuture.completedFuture(true);
+
+    /** It has its result, which waits only for {@link #graphKept}. */
+    private boolean finished;
 
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
@@ -187,7 +191,7 @@ final class JobDriver implements Job {
     }
 
     private void take(Runnable event, boolean last) {
-        if (!result.isDone()) {
+        if (!result.isDone() && !finished) {
             event.run();
         }
         if (last && !result.isDone() && !givingUp) {
@@ -427,6 +431,14 @@ final class JobDriver implements Job {
             followUps.cancel();
         }
         underWay.dropAll();
-        result.complete(cancelled ? label.cancelled() : last);
+        finished = true;
+        if (last instanceof Result.Complete complete && !cancelled) {
+            var _ = graphKept
+                    .completeOnTimeout(false, LEAST_TRACING_MILLIS, TimeUnit.MILLISECONDS)
+                    .whenComplete((kept, failure) ->
+                            result.complete(failure == null && kept ? complete : complete.withoutGraph()));
+        } else {
+            result.complete(cancelled ? label.cancelled() : last);
+        }
     }
 }

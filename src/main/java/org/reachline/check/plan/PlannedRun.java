@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -53,6 +55,7 @@ final class PlannedRun implements TaskRun {
     private final AtomicLong planningReports = new AtomicLong();
     private final UnreportedWork unreportedPlanning = new UnreportedWork(this::planningNanos);
     private final UnreportedWork unreportedSearch = new UnreportedWork(this::searchNanos);
+    private volatile Consumer<GraphManifest> publisher = _ -> {};
     private volatile @Nullable Thread planningThread;
     private volatile List<Member> members;
     private volatile @Nullable Exploration exploration;
@@ -222,7 +225,15 @@ final class PlannedRun implements TaskRun {
             resize(members);
         }
         throwIfCancelled();
-        return new Answer(shared.addedTo(started.outcome().join()), Source.EXPLORED, List.of());
+        // The graph does not wait for the claims, which may never be judged.
+        var _ = CompletableFuture.anyOf(started.counted(), started.outcome())
+                .exceptionally(_ -> true)
+                .join();
+        Optional<GraphManifest> first = started.keptGraph();
+        first.ifPresent(publisher);
+        Outcome outcome = started.outcome().join();
+        started.keptGraph().filter(_ -> first.isEmpty()).ifPresent(publisher);
+        return new Answer(shared.addedTo(outcome), Source.EXPLORED, List.of());
     }
 
     /** Says that the calling thread composes from now on. */
@@ -251,9 +262,9 @@ final class PlannedRun implements TaskRun {
         return composedGraph != null ? composedGraph::markings : requireNonNull(exploration)::markings;
     }
 
-    /** Returns the graph that its search has stored. */
-    Optional<GraphManifest> keptGraph() {
-        return Optional.ofNullable(exploration).flatMap(Exploration::keptGraph);
+    /** Says, before the search starts, who is to get the graph that it stores. */
+    void publishGraphTo(Consumer<GraphManifest> taker) {
+        publisher = taker;
     }
 
     void stopExploring() {

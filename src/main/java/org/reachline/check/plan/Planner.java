@@ -92,9 +92,13 @@ public final class Planner implements AutoCloseable {
     }
 
     /** Does what {@link org.reachline.check.TaskRunner#keepGraph} says, on a thread of its own. */
-    public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
-        return CompletableFuture.runAsync(
-                () -> OptionalWork.run(TaskAnswerer.KEPT_GRAPH, () -> wholeGraphs.join(model, cover)), planners);
+    public CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover) {
+        return CompletableFuture.supplyAsync(
+                () -> OptionalWork.attempt(TaskAnswerer.KEPT_GRAPH, () -> Optional.of(wholeGraphs.join(model, cover)))
+                                .orElse(false)
+                        && cover.stream()
+                                .allMatch(task -> hasKeptGraph(task.canonical().bytes())),
+                planners);
     }
 
     /** Prepares for both methods to take turns, unless the options allow only one. May block. */

@@ -72,8 +72,9 @@ final class TaskAnswerer {
      * does not wait for the look-up.
      */
     Answer answerUnlessStored(byte[] task, Task decoded, CheckOptions options, PlannedRun run) {
+        run.publishGraphTo(graph -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.keep(decoded, graph)));
         if (!options.reuse()) {
-            return withParts(decoded, judged(decoded, run.explore()), run);
+            return judged(decoded, run.explore());
         }
         // A query is seldom the last.
         boolean keepGraph = options.keepGraph() || decoded.claims().stream().anyMatch(Claim.Count.class::isInstance);
@@ -84,7 +85,7 @@ final class TaskAnswerer {
                 CompletableFuture.supplyAsync(() -> remainder(task, options).stored(), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
-            Answer answer = withParts(decoded, answer(decoded, options, run), run);
+            Answer answer = answer(decoded, options, run);
             return stored.join().orElseGet(() -> {
                 var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
                 return answer;
@@ -135,15 +136,8 @@ final class TaskAnswerer {
     }
 
     boolean isKeptWhole(Task task) {
-        return OptionalWork.attempt(
-                        KEPT_GRAPH, () -> Optional.of(wholeGraphs.of(task).isPresent() || graphs.isComposed(task)))
+        return OptionalWork.attempt(KEPT_GRAPH, () -> Optional.of(wholeGraphs.holds(task) || graphs.isComposed(task)))
                 .orElse(false);
-    }
-
-    /** Publishes the parts that the owners of an exploration have stored. */
-    private Answer withParts(Task task, Answer answer, PlannedRun run) {
-        run.keptGraph().ifPresent(graph -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.keep(task, graph)));
-        return answer;
     }
 
     /** A method that has not judged the claims has not answered the task. */

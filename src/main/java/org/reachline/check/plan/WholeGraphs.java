@@ -63,7 +63,7 @@ public final class WholeGraphs implements GraphShelf {
         return of(task).filter(store::holds).isPresent();
     }
 
-    /** Publishes a model's graph, if each of the tasks that cover it has one. Returns whether it has. */
+    /** Publishes a model's graph, if each of the tasks that cover it has one. Returns false if the store refuses it. */
     public boolean join(Model model, List<CoveringTask> cover) {
         List<GraphManifest.Section> sections = new ArrayList<>();
         int owners = 0;
@@ -71,7 +71,7 @@ public final class WholeGraphs implements GraphShelf {
             Optional<GraphManifest> own =
                     of(CanonicalTask.decode(task.canonical().bytes()));
             if (own.isEmpty()) {
-                return false;
+                return true;
             }
             owners += own.orElseThrow().owners();
             sections.addAll(restore(own.orElseThrow(), task.canonical().numbering(), task.configurations()::get)

@@ -76,6 +76,9 @@ public final class TextReport {
         lines.add((against == null ? result.model() + ": " : "  In all: ") + VerdictText.of(result));
         String edges = result.edges() == null ? "" : ", " + Wording.count(result.edges(), "edge");
         lines.add("  " + Wording.count(result.states(), "state") + edges + ", " + work(result.work()));
+        if (result.work().graphMissing()) {
+            lines.add("  The graph was not kept: the store is too small or could not be written, or the time ran out.");
+        }
         lines.add("");
         TextTable table = new TextTable("Configuration", ">States", ">Edges", "Verdict", "Answer");
         ListMultimap<String, Finding> failures = ArrayListMultimap.create();

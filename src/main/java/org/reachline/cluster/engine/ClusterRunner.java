@@ -94,7 +94,7 @@ public final class ClusterRunner implements TaskRunner {
     }
 
     @Override
-    public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
+    public CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover) {
         return planner.keepGraph(model, cover);
     }
 

@@ -36,6 +36,7 @@ final class SearchControl implements Exploration {
     private volatile ClaimSharing sharing = ClaimSharing.ALONE;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
+    private final CompletableFuture<Void> counted = new CompletableFuture<>();
     private volatile Optional<GraphManifest> keptGraph = Optional.empty();
     private volatile List<MarkingDiagram> markings = List.of();
 
@@ -80,6 +81,16 @@ final class SearchControl implements Exploration {
     @Override
     public Optional<GraphManifest> keptGraph() {
         return keptGraph;
+    }
+
+    @Override
+    public CompletableFuture<?> counted() {
+        return counted;
+    }
+
+    void showCounted(Optional<GraphManifest> kept) {
+        keptGraph = kept;
+        counted.complete(null);
     }
 
     @Override

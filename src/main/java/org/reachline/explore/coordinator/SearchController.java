@@ -470,6 +470,9 @@ final class SearchController {
         poller.poll(WaveOrder.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
                 phase = Progress.Phase.JUDGING;
+                parts.handle()
+                        .showCounted(
+                                parts.ledger().keptGraph(session.space().task().model()));
                 parts.finish()
                         .counted(new CountedOwners(
                                 parts,

@@ -195,6 +195,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<?> counted() {
+            return exploration.counted();
+        }
+
+        @Override
         public void wantMarkings() {
             exploration.wantMarkings();
         }

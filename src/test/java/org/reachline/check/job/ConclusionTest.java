@@ -24,7 +24,8 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Source;
-import org.reachline.check.Status;
+import org.reachline.check.report.Json;
+import org.reachline.check.report.TextReport;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.compose.Composer;
 import org.reachline.model.canonical.CanonicalTask;
@@ -41,7 +42,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.warning.Warning;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -320,15 +320,18 @@ final class ConclusionTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "the store does not tell whether it took a value",
-            failsWith = "COMPLETE not to be equal to: COMPLETE")
-    void aCheckThatCouldNotKeepItsGraphIsNotComplete() throws IOException {
+    void aCheckThatCouldNotKeepItsGraphSaysSoAndKeepsItsVerdict() throws IOException {
         CheckOptions keeping =
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);
         Files.createFile(data.resolve("store"));
 
-        assertThat(result(Models.PUSHER, keeping, 1 << 28).status()).isNotEqualTo(Status.COMPLETE);
+        Result.Complete result = check(Models.PUSHER, keeping);
+
+        assertThat(result.deadlock()).isTrue();
+        assertThat(Json.write(result)).contains("\"graph_missing\":true");
+        assertThat(TextReport.of(result, () -> Models.parse(Models.PUSHER))).contains("The graph was not kept");
+        Files.delete(data.resolve("store"));
+        assertThat(Json.write(check(Models.PUSHER, keeping))).doesNotContain("graph_missing");
     }
 
     private static List<String> failing(Result result) {

@@ -2,16 +2,24 @@ package org.reachline.check.plan;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Job;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.report.Json;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.Model;
 import org.reachline.model.State;
@@ -133,6 +141,57 @@ class WholeGraphsTest {
                                 CanonicalTask.of(Task.of(asked)).bytes()))
                         .map(GraphManifest::states))
                 .contains((long) keptStates(store, model).size());
+    }
+
+    @Test
+    void aGraphWhosePartsWereEvictedIsCalledMissing() {
+        Store whole = new MemoryStore();
+        Store evicting = Reflection.newProxy(
+                Store.class,
+                (_, method, arguments) -> method.getName().equals("put")
+                                && new String((byte[]) arguments[0], US_ASCII).startsWith("part ")
+                        ? Boolean.TRUE
+                        : method.invoke(whole, arguments));
+
+        try (LocalChecker checker = new LocalChecker(folder, evicting, 1, 1 << 28)) {
+            assertThat(Json.write(
+                            checker.check("model", () -> ModelReader.parse(Models.sources(Models.PUSHER)), KEEPING)
+                                    .result()
+                                    .join()))
+                    .contains("graph_missing");
+        }
+    }
+
+    @Test
+    void aGraphIsPublishedBeforeItsPropertiesAreJudged() throws InterruptedException {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Order { place left = 50000, made  transition make : left[1, inf] -> made  transition reset : 50000 * made -> 50000 * left }
+                configuration C { instance c : Order }
+                """
+                + IntStream.range(0, 300)
+                        .mapToObj(n -> "property p%1$s : c.made == %1$s + 1 leads to c.made == %1$s within 50000 "
+                                .formatted(n))
+                        .collect(Collectors.joining())));
+        Task task =
+                CanonicalTask.decode(CanonicalTask.of(Task.of(parsed.model())).bytes());
+        Store store = new MemoryStore();
+
+        try (LocalChecker checker = new LocalChecker(folder, store, 1, 1 << 28)) {
+            Job job = checker.check("model", () -> parsed, KEEPING);
+            while (!job.result().isDone()
+                    && Optional.ofNullable(job.progress().judging())
+                            .filter(at -> at.number() > 1)
+                            .isEmpty()) {
+                Thread.sleep(10);
+            }
+            job.cancel();
+            assertThat(job.result().join().status()).isEqualTo(Status.CANCELLED);
+            assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
+                while (new WholeGraphs(new PartStore(store)).of(task).isEmpty()) {
+                    Thread.sleep(10);
+                }
+            });
+        }
     }
 
     private static List<State> keptStates(Store store, Model model) {

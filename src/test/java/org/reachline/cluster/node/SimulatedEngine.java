@@ -152,7 +152,7 @@ final class SimulatedEngine implements Engine {
             explored += reply.shared() ? 0 : answered.states();
         }
         // The time differs between drivers, which shows if one's result replaces another's.
-        JobWork work = new JobWork(explored, 0, 0, 0, 0, 0, 0, simulation.time.nowMillis() / 1000.0);
+        JobWork work = new JobWork(explored, 0, 0, 0, 0, 0, 0, simulation.time.nowMillis() / 1000.0, false);
         return new Result.Complete(
                 job.model(),
                 job.id(),

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.reachline</groupId>
   <artifactId>reachline</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <name>Reachline</name>
   <description>A distributed model checker for reconfigurable timed net condition/event systems</description>
 

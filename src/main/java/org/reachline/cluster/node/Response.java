@@ -1,7 +1,9 @@
 package org.reachline.cluster.node;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.reachline.catalog.UnreadableException;
 import org.reachline.check.Failures;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EndedTokenException;
@@ -41,6 +43,8 @@ record Response(Kind kind, byte[] body) {
             case EndedTokenException _ -> new Response(Kind.ENDED_TOKEN, new byte[0]);
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
             case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(unknown.job()));
+            case IOException _, UnreadableException _ ->
+                new Response(Kind.UNAVAILABLE, Cbor.write("the leader has just lost its lead"));
             case Throwable other ->
                 new Response(
                         Kind.UNAVAILABLE,

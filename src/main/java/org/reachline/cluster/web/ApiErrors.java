@@ -91,7 +91,17 @@ final class ApiErrors {
                 : cause instanceof IOException
                         ? "the request did not arrive whole"
                         : String.valueOf(cause.getMessage());
-        Replies.send(context.status(status), new Replies.Problem(message));
+        if (context.path().equals("/")
+                && String.valueOf(context.header("Accept")).contains("text/html")) {
+            String advice = status == HttpStatus.UNAUTHORIZED
+                    ? "Reload the page, and give your token as the password. The cluster's operator makes tokens."
+                    : "Reload the page in a moment, or open it on another member.";
+            context.status(status)
+                    .contentType("text/plain; charset=utf-8")
+                    .result("Reachline cannot show this page: " + message + ".\n\n" + advice + "\n");
+        } else {
+            Replies.send(context.status(status), new Replies.Problem(message));
+        }
     }
 
     private static HttpStatus status(Throwable cause) {

@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
             "matrix",
             "night",
             "nodes",
+            "query",
             "standing",
             "timeline",
             "verdicts");

@@ -7,9 +7,22 @@ export const REFRESH_MILLIS = 2000;
 // A failure that no later try can change.
 export class PermanentError extends Error {}
 
-export function get(path, parameters = {}) {
+let lastStatus;
+
+export async function get(path, parameters = {}) {
   const given = Object.entries(parameters).filter(([, value]) => value);
-  return request(`${path}?${new URLSearchParams(given)}`, {});
+  const answer = await request(`${path}?${new URLSearchParams(given)}`, {});
+  if (path === "status") lastStatus = answer;
+  return answer;
+}
+
+// Returns the host and port of each other member that serves this page, as far as the cluster has told them.
+export function otherMembers() {
+  const { catalog = [], nodes = [], lost = [] } = lastStatus ?? {};
+  return [...nodes, ...lost]
+    .filter(({ peer }) => catalog.includes(peer.name))
+    .map(({ peer: { host, port } }) => `${host.includes(":") ? `[${host}]` : host}:${port + 1}`)
+    .filter((member) => member !== location.host);
 }
 
 export function jobPath(job) {
@@ -24,8 +37,9 @@ export function cancel(job) {
 async function request(path, options) {
   // A relative address would inherit a password typed into the address bar, which fetch refuses.
   const url = `${location.origin}/api/v1/${path}`;
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(TIMEOUT_MILLIS) });
-  const text = await response.text();
+  const unanswered = () => Promise.reject(new Error("this member does not answer"));
+  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(TIMEOUT_MILLIS) }).catch(unanswered);
+  const text = await response.text().catch(unanswered);
   if (response.ok) return JSON.parse(text, keepLargeCountsExact);
   const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
   const cause = isJson ? JSON.parse(text).error : `HTTP status ${response.status}`;

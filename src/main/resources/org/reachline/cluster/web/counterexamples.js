@@ -3,7 +3,16 @@ import { jobAddress, remember } from "./address.js";
 import { get, jobPath, PermanentError, REFRESH_MILLIS } from "./api.js";
 import { count, element } from "./dom.js";
 import { timeline } from "./timeline.js";
-import { age, findingName, judge, ofWholeModel, propertyFailures, undecidedName, urgency } from "./verdicts.js";
+import {
+  age,
+  findingName,
+  judge,
+  ofWholeModel,
+  propertyFailures,
+  someNames,
+  undecidedName,
+  urgency,
+} from "./verdicts.js";
 
 // Shows what the address asks for, or says why not. Only an address that asks for nothing gets the first finding.
 export function counterexamples(job, result, asked) {
@@ -24,6 +33,7 @@ export function counterexamples(job, result, asked) {
     const trace = findings.get(finding);
     const message = propertyFailures(result).find((one) => one.finding === finding)?.message;
     if (!trace) return say(`No path to show: ${message}.`);
+    if (trace.trace_left_out) return say(`${message ?? finding}. The trace is left out: ${trace.trace_left_out}.`);
     stage.replaceChildren(element("p", { className: "quiet" }, "Replaying…"));
     try {
       // A name can be too long for a request.
@@ -65,9 +75,10 @@ function firstOfRule(rule, findings, result) {
   return [...findings].find(([name, trace]) => (properties.get(name) ?? trace.property ?? trace.kind) === rule)?.[0];
 }
 
-function besides(failures, { configurations }) {
+function besides(failures, { configurations, undecided = [] }) {
   const whole = ofWholeModel(failures, configurations);
-  return whole.length ? `But the model as a whole fails ${whole.join(", ")}.` : "Nothing was found in it.";
+  const found = whole.length ? `But the model as a whole fails ${someNames(whole)}.` : "Nothing was found in it.";
+  return undecided.length ? `${found} Left undecided: ${someNames(undecided.map(undecidedName))}.` : found;
 }
 
 // Returns all counterexamples in the order in which the API counts them, with the paths to planned ends.

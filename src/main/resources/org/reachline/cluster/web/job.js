@@ -3,6 +3,7 @@ import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
 import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
+import { query } from "./query.js";
 import { growth, notSought, standing } from "./standing.js";
 import { age, findingLinks, isPending, judge, needsALook, propertyFailures, undecidedName } from "./verdicts.js";
 
@@ -52,7 +53,11 @@ export function jobView(root, job, choice) {
     );
     pending.hidden = !isPending(result);
     if (isPending(result)) return false;
-    if (isQuery) return true;
+    if (isQuery) {
+      const failure = propertyFailures(result).find(({ name }) => name === "query");
+      if (failure) details.replaceChildren(counterexamples(job, result, { finding: failure.finding, ...choice }));
+      return true;
+    }
     details.replaceChildren(
       counterexamples(job, result, choice),
       ...section("Undecided", result.undecided, () => undecided(job, result)),
@@ -72,19 +77,6 @@ function totals({ states, edges, work }) {
   if (states === undefined) return "";
   const counts = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])];
   return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
-}
-
-// A query's count is the value of its result's last property.
-function query(formula, { properties, states }) {
-  const matching = properties?.at(-1).value;
-  return element(
-    "p",
-    { id: "query" },
-    "Query ",
-    element("code", {}, formula),
-    matching === undefined ? "" : `: ${number(matching)} of ${count(states, "state")}`,
-    ". It is no check of the model.",
-  );
 }
 
 function progress({ states, frontier, judging }) {

@@ -3,14 +3,15 @@ import { element, number, rowHeading, table } from "./dom.js";
 
 const COLUMNS = 7;
 
-export function lanes(moments, suspects, current, go) {
+export function lanes(moments, suspects, { current, firstRepeated }, go) {
   const { first, end } = stepsAround(moments, current);
   const markings = new Map();
   const columns = [];
   for (let step = 0; step < end; step++) {
     const activities = new Map(Object.entries(moments[step].modules));
     for (const [module, activity] of activities) apply(activity, markings, module);
-    if (step >= first) columns.push({ step, activities, tokens: new Map([...markings].map(describe)) });
+    if (step >= first)
+      columns.push({ step, repeats: step >= firstRepeated, activities, tokens: new Map([...markings].map(describe)) });
   }
   const shown = [...markings.keys()].filter((module) =>
     columns.some(({ activities, tokens }) => tokens.get(module) || activities.get(module)?.fired.length),
@@ -18,8 +19,8 @@ export function lanes(moments, suspects, current, go) {
   const ranks = new Map(suspects.map(({ module }, rank) => [module, rank]));
   const rank = (module) => ranks.get(module) ?? ranks.size;
   shown.sort((a, b) => rank(a) - rank(b) || a.localeCompare(b, "en", { numeric: true }));
-  const headings = columns.map(({ step }) => [
-    element("small", {}, `step ${number(step)}`),
+  const headings = columns.map(({ step, repeats }) => [
+    element("small", {}, `step ${number(step)}${repeats ? ", repeats" : ""}`),
     `t = ${number(moments[step].time)}`,
   ]);
   const rows = shown.map((module) => [
@@ -54,12 +55,12 @@ function describe([module, marking]) {
   return [module, [...marking].map(([name, count]) => (count === 1 ? name : `${count}×${name}`)).join(", ")];
 }
 
-function cell({ step, activities, tokens }, module, current, go) {
+function cell({ step, repeats, activities, tokens }, module, current, go) {
   const activity = activities.get(module);
   const place = step === current ? "current" : step > current ? "later" : "";
   return element(
     "td",
-    { className: `${place} ${activity ? "active" : "quiet"}`, onclick: () => go(step) },
+    { className: `${place} ${activity ? "active" : "quiet"}${repeats ? " repeated" : ""}`, onclick: () => go(step) },
     element("small", { className: "fired" }, activity?.fired.length ? `▸ ${activity.fired.join(", ")}` : ""),
     tokens.get(module) || "–",
   );

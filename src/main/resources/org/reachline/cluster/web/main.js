@@ -1,8 +1,8 @@
 // Shows the view that the address names, and keeps it current.
 // A view fills a root element, and returns a function that refreshes it and says whether it is now final.
 import { currentAddress } from "./address.js";
-import { PermanentError, REFRESH_MILLIS } from "./api.js";
-import { element } from "./dom.js";
+import { get, otherMembers, PermanentError, REFRESH_MILLIS } from "./api.js";
+import { element, redraw } from "./dom.js";
 import { jobView } from "./job.js";
 import { nightView } from "./night.js";
 import { nodesView } from "./nodes.js";
@@ -10,6 +10,7 @@ import { nodesView } from "./nodes.js";
 // A member that hangs gives no error, so a refresh that takes this long already counts as trouble.
 const STALE_MILLIS = 6000;
 const problem = document.getElementById("problem");
+const members = document.getElementById("members");
 
 function open(root) {
   const { segments, parameters } = currentAddress();
@@ -26,6 +27,7 @@ async function show() {
   const report = (trouble) => {
     if (!root.isConnected) return;
     problem.textContent = trouble && `Not up to date: ${trouble}`;
+    redraw(members, trouble ? otherMembers().map(samePageAt) : "");
     root.classList.toggle("stale", Boolean(trouble));
   };
   report("");
@@ -46,6 +48,10 @@ async function show() {
   }
 }
 
+function samePageAt(member) {
+  return element("a", { href: `${location.protocol}//${member}/${location.hash}` }, `Try ${member}`);
+}
+
 function nothingHere(failure) {
   return [
     element("h1", {}, "Nothing to show"),
@@ -56,3 +62,5 @@ function nothingHere(failure) {
 
 addEventListener("hashchange", show);
 show();
+// Not every view asks for the members. The view itself reports any trouble.
+get("status").catch(() => {});

@@ -1,7 +1,7 @@
 // A row for each revision, and a mark for its verdict in each configuration.
 import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
-import { hasFindings, standing } from "./standing.js";
+import { hasFindings, leavesUndecided, standing } from "./standing.js";
 import { findingLinks, isPending, judge, needsALook, ofWholeModel, VERDICTS } from "./verdicts.js";
 
 const MOST_COLUMNS = 60;
@@ -100,6 +100,13 @@ function others(job, names) {
     { className: "others" },
     fresh.length ? findingLinks(job.job, fresh, MOST_LINKS) : "",
     known.length ? ["known:", findingLinks(job.job, known, MOST_LINKS, "known")] : "",
+    leavesUndecided(job) && standing(job) !== "undecided"
+      ? element(
+          "a",
+          { className: "badge undecided", href: jobAddress(job.job) },
+          `${number(job.undecided.length)} undecided`,
+        )
+      : "",
     rest.length ? `${count(rest.length, "other configuration")}:` : "",
     rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict)),
     rest.length > MOST_OTHER_MARKS ? ` and ${number(rest.length - MOST_OTHER_MARKS)} more` : "",

@@ -4,8 +4,8 @@ import { get } from "./api.js";
 import { count, element, number, redraw, rowHeading, table, tile } from "./dom.js";
 import { filterControls, findJobs } from "./filters.js";
 import { legend, matrix, revisionLink } from "./matrix.js";
-import { reason, standing } from "./standing.js";
-import { findingLinks, isPending } from "./verdicts.js";
+import { leavesUndecided, reason, standing } from "./standing.js";
+import { findingLinks, isPending, someNames } from "./verdicts.js";
 
 const MOST_LINKS = 3;
 
@@ -63,7 +63,7 @@ export function nightView(root, filters) {
       findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
     ];
     errors.show(having("unanswered"), lacking);
-    open.show(having("undecided"), lacking);
+    open.show(jobs.filter(leavesUndecided), lacking);
     unsure.show([...having("unsure"), ...having("warned")], (job) =>
       element("a", { href: jobAddress(job.job) }, reason(job)),
     );
@@ -79,7 +79,7 @@ export function nightView(root, filters) {
 }
 
 function lack({ status, error = "", undecided }) {
-  return undecided ? `undecided: ${undecided.join(", ")} ` : `${status}: ${error} `;
+  return undecided ? `undecided: ${someNames(undecided)} ` : `${status}: ${error} `;
 }
 
 // Every revision is in exactly one tile.

@@ -2,7 +2,7 @@
 import { findingsIn, isPending } from "./verdicts.js";
 
 // What the job of a query leaves undecided, whatever its status.
-const OF_QUERY = "properties (the job is a query)";
+export const OF_QUERY = "properties (the job is a query)";
 
 // Every job has exactly one of these.
 export function standing(job) {
@@ -15,6 +15,11 @@ export function standing(job) {
   if (!against) return "fine";
   if (judgement.verdict !== "nothing_new") return judgement.verdict;
   return judgement.reason ? "warned" : "fine";
+}
+
+// Holds also for a revision whose findings give it another standing.
+export function leavesUndecided(job) {
+  return job.undecided?.length > 0 && standing(job) !== "query";
 }
 
 export function hasFindings(job) {

@@ -7,6 +7,8 @@ const MOST_REASONS = 2;
 
 export function timeline({ title, moments, ending, suspects }, { loop = null, message }, firstStep, onStep) {
   const last = moments.length - 1;
+  // The moments begin with the initial state, which the trace does not count.
+  const firstRepeated = loop === null ? Infinity : loop + 1;
   const grid = element("div", { className: "scroll tall" });
   const caption = element("p", { id: "caption", ariaLive: "polite" });
   const slider = element("input", {
@@ -35,7 +37,7 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
     slider.value = current;
     jump.value = switched ? current : "";
     caption.textContent = `Step ${number(current)} of ${number(last)}, time ${number(time)}, in ${configuration}: ${action}`;
-    grid.replaceChildren(lanes(moments, suspects, current, go));
+    grid.replaceChildren(lanes(moments, suspects, { current, firstRepeated }, go));
     // Only once the table is laid out can the current step be brought beside the names.
     requestAnimationFrame(() => {
       const edge = grid.querySelector(".current")?.getBoundingClientRect().right ?? 0;
@@ -56,7 +58,7 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
     button("back", "Back", (step) => step - 1),
     button("next", "Next", (step) => step + 1),
     button("last", "Last", () => last),
-    loop === null ? "" : button("loop", "Start of the loop", () => loop),
+    loop === null ? "" : button("loop", "Start of the loop", () => firstRepeated),
     slider,
     switches.length ? jump : "",
   );

@@ -1,6 +1,8 @@
 // Names the verdicts and findings in the API's answers.
 import { jobAddress } from "./address.js";
-import { element } from "./dom.js";
+import { element, number } from "./dom.js";
+
+const MOST_NAMES = 5;
 
 export const VERDICTS = {
   ok: { sign: "✓", words: "ok" },
@@ -84,10 +86,22 @@ export function ofWholeModel(failures, configurations) {
   return failures.filter((finding) => !names.has(/ in (\S+)$/.exec(finding)?.[1]));
 }
 
+// What is undecided in the model as a whole may fail in any configuration that is entered.
+function bearsOn(undecided, { name, states }) {
+  const place = undecided.startsWith("tool_data ") ? undefined : / in (\S+)$/.exec(undecided)?.[1];
+  return place === undefined ? states > 0 : place === name;
+}
+
+// Returns the first few of what may be thousands of names.
+export function someNames(names) {
+  const more = names.length - MOST_NAMES;
+  return names.slice(0, MOST_NAMES).join(", ") + (more > 0 ? ` and ${number(more)} more` : "");
+}
+
 // Returns how to show a configuration, and the finding that it leads to: a new one if there is one.
 export function judge(configuration, failures, against, undecided = []) {
   const all = findingsIn(configuration, failures);
-  if (!all.length && undecided.some((name) => name.endsWith(` in ${configuration.name}`)))
+  if (!all.length && undecided.some((name) => bearsOn(name, configuration)))
     return { kind: "undecided", ...VERDICTS.undecided };
   if (!all.length) {
     const kind = configuration.states > 0 ? "ok" : "unentered";

@@ -3,6 +3,7 @@ package org.reachline.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,5 +20,13 @@ class RequestServerTest {
         write.complete(null);
 
         assertThat(admitted).isTrue();
+    }
+
+    @Test
+    void theEndOfALeadIsToldInPlainWords() {
+        Response response =
+                Response.ofFailure(new IOException("org.apache.ratis.protocol.exceptions.NotLeaderException"));
+
+        assertThatThrownBy(() -> response.value(String.class)).hasMessage("the leader has just lost its lead");
     }
 }

@@ -107,6 +107,12 @@ class ApiServerTest {
     }
 
     @Test
+    void aBrowserIsToldInWordsWhyItGetsNoPage() throws Exception {
+        assertThat(send(request("/").setHeader("Accept", "text/html")).body())
+                .startsWith("Reachline cannot show this page");
+    }
+
+    @Test
     void aBrowsersPasswordChangesNothing() throws Exception {
         HttpRequest.Builder post = request("/api/v1/jobs").POST(BodyPublishers.ofString("{" + SOURCES + "}"));
 

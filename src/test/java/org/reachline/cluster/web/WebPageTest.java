@@ -530,6 +530,7 @@ class WebPageTest {
         open("/#/?model=job.tnces");
 
         assertThat(find(".tiles").getText()).contains("0\nok", "1\nfrom a query");
+        assertThat(find(".matrix tbody .mark").getText()).isEqualTo("?");
     }
 
     @Test
@@ -550,6 +551,62 @@ class WebPageTest {
 
         assertThat(find("#query").getText()).startsWith("Query in Slow: 4 of 8 states");
         assertThat(find("main").getText()).doesNotContain("holds");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lamp.flash leads to lamp.flash within 5 | holds among 1 state, longest time
+            lamp.lit leads to lamp.flash within 1   | fails among 1 state: the response can take 2
+            live lamp.flash                         | holds among 1 state.
+            """)
+    void aQueryThatIsJudgedShowsItsVerdictAndNoCount(String formula, String answer) {
+        addJob(Models.sources(LAMP).withQuery(formula));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#query").getText()).contains(answer).doesNotContain(" of 1 state");
+    }
+
+    @Test
+    void whatTheWholeModelLeavesUndecidedShowsInEachConfigurationAndBesideAFinding() {
+        addJob(Models.sources(LAMP + "property dark : EF lamp.off"));
+        JOBS.results.put("job", UndecidedResults.withOpenTimeLock(JOBS.results.get("job"), null));
+
+        open("/#/?model=job.tnces");
+        assertThat(find(".matrix tbody tr").getText()).contains("findings", "1 undecided");
+        assertThat(find(".open").getText()).contains("undecided: no_time_lock");
+
+        find(".matrix .mark.undecided").click();
+        assertThat(find("#remark").getText()).contains("Cell: undecided", "Left undecided: no_time_lock");
+    }
+
+    @Test
+    void theLoopStartsAtItsFirstStepThatRepeats() {
+        addJob(Models.sources("""
+                module M { place a = 1, b, c, done  transition enter : a[1, inf] -> b
+                  transition there : b[1, inf] -> c  transition back : c[1, inf] -> b }
+                configuration C { instance m : M }
+                property ends : m.a leads to m.done
+                """));
+        open("/#/jobs/job");
+
+        find("#loop").click();
+
+        assertThat(find("#caption").getText()).startsWith("Step 2 of 3").endsWith("m.there");
+        assertThat(browser.findElements(By.cssSelector(".timeline .repeated"))).hasSize(2);
+    }
+
+    @Test
+    void aTraceThatIsLeftOutHasNoSteps() {
+        addJob(Models.sources("""
+                module Batch { place todo = 260000, done  transition work : todo -> done }
+                configuration Run { instance b : Batch }
+                """));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#remark").getText()).contains("The trace is left out");
+        assertThat(find("main").getText()).doesNotContain("Step 0");
     }
 
     @Test
@@ -596,6 +653,7 @@ class WebPageTest {
         try {
             find("main.stale");
             assertThat(find("#problem").getText()).isEqualTo("Not up to date: the cluster has not answered yet");
+            assertThat(find("#members a").getAttribute("href")).isEqualTo("https://127.0.0.1:7001/#/nodes");
         } finally {
             woken.complete(null);
         }

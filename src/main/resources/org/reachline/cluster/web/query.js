@@ -1,0 +1,48 @@
+// The answer to a query, as the command gives it.
+import { count, element, list, number } from "./dom.js";
+import { OF_QUERY } from "./standing.js";
+import { propertyFailures, undecidedName } from "./verdicts.js";
+
+const COMMENT = /#[^\n\v\f\r\u0085\u2028\u2029]*/g;
+
+export function query(formula, result) {
+  const answer = result.properties?.find(({ name }) => name === "query");
+  const doubts = doubtsOn(result);
+  return element(
+    "div",
+    { id: "query" },
+    element(
+      "p",
+      {},
+      "Query ",
+      element("code", {}, formula),
+      answer ? `: ${wording(formula, answer, result.states)}${doubts.length ? ", but that is undecided" : ""}` : "",
+      ". It is no check of the model.",
+    ),
+    doubts.length ? list(doubts.map((doubt) => element("span", { className: "doubt violated" }, doubt))) : "",
+  );
+}
+
+// The value of a "leads to" is a time, a "live" has none, and that of any other formula is a count.
+function wording(formula, { holds, value, least, message }, states) {
+  const all = count(states, "state");
+  if (!holds) return `fails among ${all}: ${message}`;
+  const isResponse = /\bleads\s+to\b/.test(formula.replace(COMMENT, "").replaceAll("\u0085", " "));
+  if (value !== undefined && !isResponse) return `${number(value)} of ${all}`;
+  return [
+    `holds among ${all}`,
+    value !== undefined && `longest time ${number(value)}`,
+    least !== undefined && `shortest time ${number(least)}`,
+  ]
+    .filter(Boolean)
+    .join(", ");
+}
+
+function doubtsOn(result) {
+  const open = result.undecided?.filter(({ name }) => name !== OF_QUERY) ?? [];
+  const failed = propertyFailures(result).filter(({ name }) => name === "fair_path_exists");
+  return [
+    ...open.map((one) => `${undecidedName(one)} is undecided: ${one.message}`),
+    ...failed.map(({ finding, message }) => `${finding} fails: ${message}`),
+  ];
+}

@@ -76,7 +76,7 @@ final class SubmitCommand implements Callable<Integer> {
             if (receipt instanceof Result.Unanswered unanswered) {
                 spec.commandLine().getErr().println(TextReport.of(unanswered));
             }
-            if (!receipt.job().isEmpty()) {
+            if (!receipt.job().isEmpty() && receipt.status() != Status.FAILED) {
                 spec.commandLine().getOut().println(receipt.job());
             }
         }

@@ -21,6 +21,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cluster.LostJobException;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.web.ClusterClient;
@@ -115,10 +118,18 @@ public final class JobWatcher implements AutoCloseable {
             } catch (RuntimeException | Error failure) {
                 asked.keySet()
                         .forEach(job -> end(job, () -> {
-                            throw new CompletionException(failure);
+                            throw lossOf(job, failure);
                         }));
             }
         }
+    }
+
+    private static RuntimeException lossOf(String job, Throwable failure) {
+        return switch (failure) {
+            case UnavailableException unreachable -> new LostJobException(job, unreachable);
+            case RefusedException refusal -> new LostJobException(job, refusal);
+            default -> new CompletionException(failure);
+        };
     }
 
     /** Returns the jobs that have been watched longest. */

@@ -10,6 +10,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Printable;
 import org.reachline.cluster.ForbiddenException;
+import org.reachline.cluster.LostJobException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -56,7 +57,7 @@ public final class CommandFailures {
         };
         return new Result.Unanswered(
                 model,
-                job,
+                failure instanceof LostJobException lost ? lost.job() : job,
                 status,
                 cause(
                         failure,

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -23,8 +24,10 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.LostReplyException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.platform.transport.Peer;
 
@@ -101,6 +104,7 @@ final class Failover implements AutoCloseable {
         String key = UUID.randomUUID().toString();
         long startNanos = patience.nowNanos();
         Multiset<Peer> timeouts = HashMultiset.create();
+        boolean mayHaveArrived = false;
         while (true) {
             SortedMap<String, String> causes = new TreeMap<>();
             for (Peer member : nextOrder()) {
@@ -117,8 +121,12 @@ final class Failover implements AutoCloseable {
                 } catch (TimeoutException e) {
                     // A busy member looks like a paused one, so it gets longer next time.
                     timeouts.add(member);
+                    mayHaveArrived = true;
                     causes.put(member.name(), "no answer");
                 } catch (IOException e) {
+                    mayHaveArrived |= !(e instanceof ConnectException
+                            || e instanceof UnknownHostException
+                            || e instanceof SSLHandshakeException);
                     causes.put(
                             member.name(),
                             e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
@@ -127,8 +135,9 @@ final class Failover implements AutoCloseable {
                 body = laterBody;
             }
             if (patience.isExhausted(startNanos)) {
-                throw patience.giveUp("the cluster is unreachable: "
+                UnavailableException failure = patience.giveUp("the cluster is unreachable: "
                         + Joiner.on("; ").withKeyValueSeparator(": ").join(causes));
+                throw mayHaveArrived ? new LostReplyException(failure) : failure;
             }
             Uninterruptibles.sleepUninterruptibly(PAUSE);
         }

@@ -10,6 +10,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.reachline.cluster.LostJobException;
+import org.reachline.cluster.LostReplyException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
@@ -99,6 +101,9 @@ final class JobUploads implements AutoCloseable {
             if (maySend(batch)) {
                 uploader.upload(batch);
             }
+        } catch (LostReplyException failure) {
+            batch.forEach(job -> job.id()
+                    .completeExceptionally(new LostJobException(job.spec().id(), failure)));
         } catch (RuntimeException | Error failure) {
             batch.forEach(job -> job.id().completeExceptionally(failure));
         }

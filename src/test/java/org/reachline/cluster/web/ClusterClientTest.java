@@ -26,11 +26,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cli.checking.JobWatcher;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
@@ -222,6 +226,31 @@ class ClusterClientTest {
             } finally {
                 proxy.stop();
             }
+        }
+    }
+
+    @Test
+    void aJobThatMayHaveArrivedIsNamedAndIsNotCalledRefused() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        jobs.acknowledge = _ -> CompletableFuture.failedFuture(new UnavailableException("the leader does not answer"));
+        int port = serve(jobs);
+        JobSpec job = JobSpec.of(SUBMISSION);
+        AtomicLong minutes = new AtomicLong();
+        LongSupplier clock = () -> TimeUnit.MINUTES.toNanos(minutes.incrementAndGet());
+        try (ClusterClient heard = client(CREDENTIALS, clock, port);
+                ClusterClient unheard = client(CREDENTIALS, clock, closedPort());
+                ClusterClient revoked = client(Credentials.generate(), System::nanoTime, port);
+                JobWatcher watcher = new JobWatcher(revoked)) {
+            assertThat(Stream.of(
+                            heard.submit(job),
+                            unheard.submit(job),
+                            watcher.await(CompletableFuture.completedFuture("j"))
+                                    .result()))
+                    .map(call -> call.handle((_, failure) -> CommandFailures.asResult("m", "", failure))
+                            .join())
+                    .allMatch(result -> result.status() == Status.FAILED)
+                    .map(Result::job)
+                    .containsExactly(job.id(), "", "j");
         }
     }
 

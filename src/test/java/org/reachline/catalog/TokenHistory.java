@@ -116,6 +116,24 @@ final class TokenHistory implements AutoCloseable {
         start(MEMBERS);
     }
 
+    /** Puts all disks back to before a revocation, as snapshots would: the old folders themselves return, and no copies of them. */
+    void rollBackAllDisks() throws IOException {
+        create("ada");
+        TestGroup.awaitTrue(() -> MEMBERS.stream().allMatch(this::vouches));
+        stop(MEMBERS);
+        for (String name : MEMBERS) {
+            TestGroup.copy(Files.move(root.resolve(name), root.resolve(name + "-snapshot")), root.resolve(name));
+        }
+        start(MEMBERS);
+        revoke("ada");
+        stop(MEMBERS);
+        giveDisks(MEMBERS, null);
+        for (String name : MEMBERS) {
+            Files.move(root.resolve(name + "-snapshot"), root.resolve(name));
+        }
+        start(MEMBERS);
+    }
+
     Set<String> admitted() {
         return ask(tokens -> CompletableFuture.completedFuture(
                 tokensByOwner.values().stream().filter(tokens::admits).collect(Collectors.toSet())));

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.reachline.testing.KnownIssue;
 
 /** For a long run, set {@code -Dreachline.histories.count}. */
 @Timeout(400)
@@ -30,6 +32,16 @@ class TokenHistoryTest {
                         .matches(admitted -> admitted.containsAll(history.promised), "has all of " + history.promised);
             }
             assertThat(history.clients.failures).isEmpty();
+        }
+    }
+
+    @Test
+    @KnownIssue(because = "nothing on such disks has heard of the revocation, or shows their age", failsWith = "ada0")
+    void noRevokedTokenReturnsWithSnapshotsOfAllDisks(@TempDir Path root) throws Exception {
+        try (TokenHistory history = new TokenHistory(root, 1)) {
+            history.rollBackAllDisks();
+
+            assertThat(history.admitted()).isEmpty();
         }
     }
 }

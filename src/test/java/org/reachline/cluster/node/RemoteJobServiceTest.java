@@ -1,0 +1,50 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Topic;
+import org.reachline.testing.MemoryNetwork;
+
+@Timeout(120)
+class RemoteJobServiceTest {
+    private static final int CLIENTS = 12;
+
+    @Test
+    void fewLargeResultsAreOnTheirWayAtOnceHoweverManyAreAskedFor() {
+        Response large = Response.of(new Packed(new byte[1 << 20]));
+        AtomicInteger now = new AtomicInteger();
+        AtomicInteger most = new AtomicInteger();
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            network.join("leader").serve(Topic.SCHEDULE, request -> {
+                if (Cbor.read(request, ClientRequest.class) instanceof ClientRequest.IfSmall) {
+                    return CompletableFuture.completedFuture(Cbor.write(large.heldBackIfLarge()));
+                }
+                most.accumulateAndGet(now.incrementAndGet(), Math::max);
+                return CompletableFuture.supplyAsync(
+                        () -> {
+                            now.decrementAndGet();
+                            return Cbor.write(large);
+                        },
+                        CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
+            });
+            JobService jobs =
+                    new RemoteJobService(network.join("member"), () -> Optional.of(MemoryNetwork.peer("leader")));
+
+            assertThat(IntStream.range(0, CLIENTS)
+                            .mapToObj(_ -> jobs.otherResult("j", 1))
+                            .toList())
+                    .allMatch(result -> result.join().size() == 1 << 20);
+        }
+        assertThat(most).hasValueLessThanOrEqualTo(4);
+    }
+}

@@ -36,7 +36,9 @@ class TokenHistoryTest {
     }
 
     @Test
-    @KnownIssue(because = "nothing on such disks has heard of the revocation, or shows their age", failsWith = "ada0")
+    @KnownIssue(
+            because = "nothing on such disks has heard of the revocation, or shows their age",
+            failsWith = "Expecting empty but was: [\"ada0\"]")
     void noRevokedTokenReturnsWithSnapshotsOfAllDisks(@TempDir Path root) throws Exception {
         try (TokenHistory history = new TokenHistory(root, 1)) {
             history.rollBackAllDisks();

@@ -28,6 +28,7 @@ final class Weakenings {
 
     private final CheckedModel old;
     private final CheckedModel revised;
+    private final Set<String> edited;
 
     /** The places of each statement. */
     private final SetMultimap<String, String> statements = LinkedHashMultimap.create();
@@ -39,15 +40,16 @@ final class Weakenings {
     Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel) {
         this.old = old;
         this.revised = revised;
+        edited = Set.copyOf(edits.modules());
         if (!sameModel) {
             compareConfigurations();
             compareGaps();
         }
         ModuleDemands modules = old.text.demands();
-        Set<String> edited = modules.withUsers(edits.modules());
-        if (!edited.isEmpty() && !(sameModel && modules.areRenamedIn(revised.text.demands()))) {
+        Set<String> touched = modules.withUsers(edited);
+        if (!touched.isEmpty() && !(sameModel && modules.areRenamedIn(revised.text.demands()))) {
             Set<String> used = old.usedModules();
-            edited.stream().filter(modules::has).forEach(module -> compareModule(module, used.contains(module)));
+            touched.stream().filter(modules::has).forEach(module -> compareModule(module, used.contains(module)));
         }
     }
 
@@ -130,8 +132,8 @@ final class Weakenings {
                 .forEach(line -> statements.put(line + " is new", where));
     }
 
-    private static Stream<Obligation> demands(CheckedModel side, String module, boolean used) {
-        return side.text.demands().of(module, !used).stream()
+    private Stream<Obligation> demands(CheckedModel side, String module, boolean used) {
+        return side.text.demands().of(module, edited, !used).stream()
                 .map(demand -> new Obligation(Kind.OF_MODULE, demand.title(), demand.meaning(), "module " + module));
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -205,6 +207,37 @@ final class ObligationsTest {
         assertThat(against(text.formatted(""), text.formatted("anytime transition slip : busy[2, 2] -> busy"))
                         .grown())
                 .containsExactly(new Growth("ends", null, BigInteger.TWO, null));
+    }
+
+    @Test
+    void anUnusedModuleOfAMillionInstancesIsNotWrittenOutForAnEditInsideIt() {
+        String text = QUICK + "configuration A { instance press : Press(1) } module L0 { instance press : Press(1) }"
+                + levels(20, "module L%d { instance a : L%2$d  instance b : L%2$d }");
+
+        expect(text, text.replace("idle[1, 1]", "idle[2, 2]"), null);
+    }
+
+    /** Written out with its names, the invariant has more characters than a string can hold. */
+    @Test
+    void anInvariantOfManyTermsWithLongPathsIsCompared() {
+        String text =
+                "module L0 { output condition x = a  output condition y = a  place a = 1  transition t : a[1, 1] -> a }"
+                        + levels(
+                                14,
+                                "module L%d { instance @ : L%d  output condition x = @.x or @.y  output condition y = @.x and @.y }")
+                        + "module W0 { instance @ : L14  output condition x = @.x }"
+                        + levels(80, "module W%d { instance @ : W%d  output condition x = @.x }")
+                        + "configuration A { instance top : W80  invariant some : top.x or top.x }";
+        String old = text.replace("@", "n".repeat(900));
+
+        expect(old, old.replace("[1, 1]", "[2, 2]"), null);
+    }
+
+    /** The pattern takes the number of a level, and that of the one below. */
+    private static String levels(int count, String pattern) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(level -> pattern.formatted(level, level - 1))
+                .collect(Collectors.joining());
     }
 
     private void expect(String old, String revised, String told) {

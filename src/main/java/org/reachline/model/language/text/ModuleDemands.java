@@ -48,12 +48,17 @@ public final class ModuleDemands {
      * org.reachline.model.language.diagnostic.ModelException} if they are past the limits of a model, since nothing else has
      * limited the size of a module that no configuration uses.
      *
+     * @param edited of any other module, only the instances of these are entered, since the rest are compared on their own
      * @param withLiveSteps whether the meaning of a {@code live} has the transitions of its instance
      */
-    public List<Demand> of(String module, boolean withLiveSteps) {
+    public List<Demand> of(String module, Set<String> edited, boolean withLiveSteps) {
         List<Demand> demands = new ArrayList<>();
         modules.find(module)
-                .ifPresent(block -> Traverser.<ModuleSite>forTree(site -> site.children(demanding::contains))
+                .ifPresent(block -> Traverser.<ModuleSite>forTree(
+                                site -> site.children(inner -> demanding.contains(inner)
+                                        && (edited.contains(module)
+                                                || edited.contains(inner)
+                                                || !site.module().equals(module))))
                         .depthFirstPreOrder(new ModuleSite(modules, block))
                         .forEach(site -> demands.addAll(site.demands(withLiveSteps))));
         return demands;

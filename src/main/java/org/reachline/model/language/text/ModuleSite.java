@@ -28,6 +28,9 @@ import org.reachline.model.language.text.ModuleDemands.Demand;
  * flattened. Its outputs are followed through the text instead. Not thread-safe.
  */
 final class ModuleSite {
+    /** Ends the walk through a huge module early, and leaves room for as many instances as a configuration may have. */
+    private static final int ELEMENTS_PER_SITE = 5;
+
     private final Namespace<MemberBlock> modules;
     private final LimitedTotal size;
     private final MemberBlock block;
@@ -66,10 +69,16 @@ final class ModuleSite {
         this.parent = parent;
         this.prefix = prefix;
         size = parent == null ? new LimitedTotal(Limit.ELEMENTS) : parent.size;
-        size.spend(1 + block.connections.size() + MemberBlock.elementsIn(prefix + arguments), block.name.location());
+        size.spend(
+                ELEMENTS_PER_SITE + block.connections.size() + MemberBlock.elementsIn(prefix + arguments),
+                block.name.location());
         text = block.text(arguments);
         connectionsByTarget = Multimaps.index(
                 block.connections.values(), wire -> wire.target().text());
+    }
+
+    String module() {
+        return block.name.text();
     }
 
     static boolean demandsAnything(MemberBlock module) {
@@ -77,10 +86,11 @@ final class ModuleSite {
                 || module.inputs.values().stream().anyMatch(Member.Input::required);
     }
 
+    /** They are not kept, since a tree of them may be far larger than the text. */
     List<ModuleSite> children(Predicate<String> ofModule) {
         return block.instances.values().stream()
                 .filter(instance -> ofModule.test(instance.module().text()))
-                .map(instance -> child(instance.name()))
+                .map(this::enter)
                 .toList();
     }
 
@@ -130,7 +140,7 @@ final class ModuleSite {
     private Stream<HashCode> transitionsInside(Reference path) {
         return at(path.parts()).stream()
                 .flatMap(instance -> Streams.stream(Traverser.<ModuleSite>forTree(site -> site.children(_ -> true))
-                        .breadthFirst(instance)))
+                        .depthFirstPreOrder(instance)))
                 .flatMap(site -> site.block.transitions.names().stream().map(site::digest));
     }
 
@@ -166,16 +176,17 @@ final class ModuleSite {
     }
 
     private ModuleSite child(Name name) {
-        return children.computeIfAbsent(name.text(), _ -> {
-            Member.Instance instance = block.instances.get(name);
-            MemberBlock module = modules.get(instance.module());
-            Map<String, String> arguments = new HashMap<>();
-            Streams.forEachPair(
-                    module.parameters.names().stream(),
-                    instance.arguments().stream().map(text::number),
-                    arguments::put);
-            return new ModuleSite(modules, module, this, prefix + name.text() + ".", arguments);
-        });
+        return children.computeIfAbsent(name.text(), _ -> enter(block.instances.get(name)));
+    }
+
+    private ModuleSite enter(Member.Instance instance) {
+        MemberBlock module = modules.get(instance.module());
+        Map<String, String> arguments = new HashMap<>();
+        Streams.forEachPair(
+                module.parameters.names().stream(),
+                instance.arguments().stream().map(text::number),
+                arguments::put);
+        return new ModuleSite(modules, module, this, prefix + instance.name().text() + ".", arguments);
     }
 
     private HashCode digest(String statement) {

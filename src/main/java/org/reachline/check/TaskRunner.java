@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Witness;
 
@@ -32,6 +33,11 @@ public interface TaskRunner {
     /** Reads a clock that runs only while the cluster has no leader. That time counts towards no time limit. */
     default long leaderlessMillis() {
         return 0;
+    }
+
+    /** Returns a model's result without those changed modules that were only rewired. It never fails. */
+    default CompletableFuture<Result> withoutRewiredModules(ParsedModel model, Result result) {
+        return CompletableFuture.completedFuture(result);
     }
 
     /** Publishes a model's whole graph, if those of the answered tasks that cover it are kept. Tells whether the store has all its states, and never fails. */

@@ -35,6 +35,7 @@ final class Obligations {
                     /* unkept instances: the plant */ var _,
                     /* dropped invariants: findings */ var _,
                     /* bases: see InheritanceGaps */ var _,
+                    /* guard hashes: the plant */ var _,
                     /* finding rules: see builtIn */ var _,
                     var properties,
                     var outputReadings,

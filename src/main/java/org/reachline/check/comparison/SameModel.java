@@ -60,6 +60,7 @@ final class SameModel {
                     var unkeptInstances,
                     var droppedInvariants,
                     /* bases: as gaps */ var _,
+                    /* guard hashes: in the nets */ var _,
                     var findingRules,
                     var properties,
                     /* output readings: in the claims */ var _,

@@ -37,11 +37,12 @@ public final class LocalJob implements Job {
 
     private void drive(TaskRunner runner, Executor executor) {
         try {
-            JobDriver started = JobDriver.start(label, model.get(), options, runner, executor);
+            ParsedModel parsed = model.get();
+            JobDriver started = JobDriver.start(label, parsed, options, runner, executor);
             var _ = result.thenRun(started::cancel);
             var _ = started.result().thenAccept(last -> {
                 ranOutOfHeap = started.ranOutOfHeap();
-                result.complete(last);
+                var _ = runner.withoutRewiredModules(parsed, last).thenAccept(result::complete);
             });
         } catch (ModelException invalid) {
             result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));

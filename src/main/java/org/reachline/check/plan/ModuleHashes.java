@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongBiFunction;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.TokenCondition;
@@ -17,7 +18,7 @@ import org.reachline.model.task.Task;
 
 /**
  * Hashes each basic instance's own net, whatever its names, order and wiring. A task does not tell whether a condition
- * is negated by its reader or by its source, so that counts as the reader's. A hash only serves to tell users which
+ * is negated by its reader or by its source, which {@link RewiredModules} makes up for. A hash only serves to tell users which
  * module is new, and to find similar tasks; it never decides an answer.
  */
 final class ModuleHashes {
@@ -65,7 +66,7 @@ final class ModuleHashes {
         return hashes;
     }
 
-    private static List<Instance> basicInstances(Configuration configuration) {
+    static List<Instance> basicInstances(Configuration configuration) {
         List<Instance> basic = new ArrayList<>();
         Deque<Instance> pending = new ArrayDeque<>(configuration.instances());
         while (!pending.isEmpty()) {
@@ -78,7 +79,25 @@ final class ModuleHashes {
         return basic;
     }
 
+    /** Takes a hash of the text of the guards in place of all that they read of other instances. */
+    static long asWritten(Instance instance, Configuration configuration, long guardText) {
+        return Hashes.of(
+                guardText,
+                of(
+                        instance,
+                        configuration,
+                        (guard, places) -> guard.tests()
+                                .filter(test -> places.containsKey(test.place()))
+                                .mapToLong(test -> of(test, places))
+                                .sum()));
+    }
+
     private static long of(Instance instance, Configuration configuration) {
+        return of(instance, configuration, ModuleHashes::of);
+    }
+
+    private static long of(
+            Instance instance, Configuration configuration, ToLongBiFunction<TokenCondition, Int2LongMap> guards) {
         Int2LongOpenHashMap places = new Int2LongOpenHashMap(instance.places().size());
         for (int place : instance.places()) {
             places.put(place, Hashes.of(configuration.places().get(place).tokens()));
@@ -88,7 +107,7 @@ final class ModuleHashes {
             Int2LongMap before = places.clone();
             for (int index : instance.transitions()) {
                 Transition transition = configuration.transitions().get(index);
-                long own = of(transition, before);
+                long own = of(transition, before, guards);
                 transition.takes().forEach(take -> places.addTo(take.place(), Hashes.of(own, 0)));
                 transition.puts().forEach(put -> places.addTo(put.place(), Hashes.of(own, 1)));
                 hash += own;
@@ -97,7 +116,8 @@ final class ModuleHashes {
         return hash + places.values().longStream().map(Hashes::of).sum();
     }
 
-    private static long of(Transition transition, Int2LongMap places) {
+    private static long of(
+            Transition transition, Int2LongMap places, ToLongBiFunction<TokenCondition, Int2LongMap> guards) {
         long arcs = 0;
         for (Transition.Take take : transition.takes()) {
             arcs += Hashes.of(places.get(take.place()), take.weight(), take.earliest(), take.latest());
@@ -106,7 +126,7 @@ final class ModuleHashes {
             arcs += Hashes.of(places.get(put.place()), put.weight());
         }
         for (TokenCondition part : transition.guard()) {
-            arcs += of(part, places);
+            arcs += guards.applyAsLong(part, places);
         }
         return Hashes.of(
                 arcs,

@@ -7,11 +7,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
+import org.reachline.check.Result;
 import org.reachline.check.RunRole;
 import org.reachline.check.TaskRun;
 import org.reachline.compose.Composer;
@@ -20,6 +22,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.model.task.Task;
@@ -44,6 +47,11 @@ public final class Planner implements AutoCloseable {
 
     /** A quicker composition finds new paths, from its stored states, before the search for them is even compiled. */
     private static final long LEAST_COMPOSED_MILLIS = 10_000;
+
+    private static final String REWIRED = "the names of rewired modules";
+
+    /** A result waits no longer for a silent store. */
+    private static final long REWIRED_WAIT_SECONDS = 2;
 
     private final MemoryPool memory;
     private final StoredResults results;
@@ -99,6 +107,24 @@ public final class Planner implements AutoCloseable {
                         && cover.stream()
                                 .allMatch(task -> hasKeptGraph(task.canonical().bytes())),
                 planners);
+    }
+
+    /** Does what {@link org.reachline.check.TaskRunner#withoutRewiredModules} says, on a thread of its own. */
+    public CompletableFuture<Result> withoutRewiredModules(ParsedModel model, Result result) {
+        return OptionalWork.attempt(
+                        REWIRED,
+                        () -> result instanceof Result.Complete complete
+                                ? Optional.of(new RewiredModules(model, complete))
+                                        .filter(RewiredModules::mayExist)
+                                        .map(rewired -> CompletableFuture.supplyAsync(
+                                                () -> OptionalWork.attempt(
+                                                                REWIRED, () -> Optional.of(rewired.leaveOut(results)))
+                                                        .orElse(result),
+                                                planners))
+                                : Optional.empty())
+                .orElseGet(() -> CompletableFuture.completedFuture(result))
+                .exceptionally(_ -> result)
+                .completeOnTimeout(result, REWIRED_WAIT_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Prepares for both methods to take turns, unless the options allow only one. May block. */

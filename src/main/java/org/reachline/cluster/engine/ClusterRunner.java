@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
+import org.reachline.check.Result;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.AssembledRun;
@@ -28,6 +29,7 @@ import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Witness;
@@ -91,6 +93,11 @@ public final class ClusterRunner implements TaskRunner {
     @Override
     public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
         return planner.trace(task, sightings, allowance);
+    }
+
+    @Override
+    public CompletableFuture<Result> withoutRewiredModules(ParsedModel model, Result result) {
+        return planner.withoutRewiredModules(model, result);
     }
 
     @Override

@@ -190,6 +190,7 @@ public final class ModelReader {
                 builder.unkeptInstances(),
                 builder.droppedInvariants(),
                 builder.bases(),
+                builder.guardHashes(),
                 builder.findingRules(),
                 builder.properties(model, questions.query()),
                 builder.outputReadings(),

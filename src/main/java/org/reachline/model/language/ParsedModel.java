@@ -17,6 +17,7 @@ import org.reachline.model.language.text.UnkeptInstance;
  * A model, with what only its text shows.
  *
  * @param bases the configuration that each extends, by name
+ * @param guardHashes for each module with a condition input, a hash of its guards as written
  * @param properties those that tasks judge. A local one comes once for each configuration that has it and does not waive it.
  */
 public record ParsedModel(
@@ -26,6 +27,7 @@ public record ParsedModel(
         List<UnkeptInstance> unkeptInstances,
         List<DroppedInvariant> droppedInvariants,
         Map<String, String> bases,
+        Map<String, Long> guardHashes,
         FindingRules findingRules,
         List<Property> properties,
         List<OutputReading> outputReadings,
@@ -51,6 +53,7 @@ public record ParsedModel(
                 List.of(),
                 List.of(),
                 List.of(),
+                Map.of(),
                 Map.of(),
                 FindingRules.DEFAULT,
                 properties,

@@ -1,5 +1,6 @@
 package org.reachline.model.language.text;
 
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,6 +90,16 @@ final class MemberBlock {
     /** Returns a writer of its members, which puts some values for their parameters. */
     MemberText text(Map<String, String> values) {
         return new MemberText(List.copyOf(locals.values()), constants, values);
+    }
+
+    long guardHash() {
+        MemberText text = text(Map.of());
+        return transitions.values().stream()
+                .filter(transition -> transition.guard().tests().findAny().isPresent())
+                .mapToLong(transition -> Hashing.murmur3_128()
+                        .hashUnencodedChars(text.of(transition).getValue())
+                        .asLong())
+                .sum();
     }
 
     List<Integer> values(List<Operand> numbers, List<Integer> arguments) {

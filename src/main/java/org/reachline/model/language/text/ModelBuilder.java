@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
@@ -22,6 +23,7 @@ import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Reference;
 
@@ -165,6 +167,13 @@ public final class ModelBuilder {
             }
         }
         return bases;
+    }
+
+    public Map<String, Long> guardHashes() {
+        return modules.values().stream()
+                .filter(module ->
+                        module.inputs.values().stream().anyMatch(input -> input.signal() == Member.Signal.CONDITION))
+                .collect(Collectors.toMap(module -> module.name.text(), MemberBlock::guardHash));
     }
 
     public FindingRules findingRules() {

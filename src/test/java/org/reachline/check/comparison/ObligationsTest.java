@@ -138,6 +138,18 @@ final class ObligationsTest {
         expect(LINE, revised + "keep press", "an urgent switch ends the wait of property quick in B");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "initial B, initial A",
+        "initial A timing earliest, timing windows",
+        "initial A firing concurrent, firing single"
+    })
+    void aSettingMustStay(String settings, String lost) {
+        String old = LINE + "configuration B extends A { }  switch go : A -> B  switch back : B -> A";
+
+        expect(old, old.replace("initial A", settings), "the setting '" + lost + "' is changed");
+    }
+
     @Test
     void aNewWayIntoAKnownDeadlockChangesItsLine() {
         String old = LINE

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +73,19 @@ class ClusterJobTest {
     @Test
     void underATimeLimitTheOldModelDoesNotWaitForTheNew() {
         Engine.Driver driver = drive(ring(1).withAgainst(ring(2)), Duration.ZERO);
+
+        assertThat(askedTwice).succeedsWithin(Duration.ofMinutes(1));
+        driver.cancel().run();
+    }
+
+    /** Only the constant gives the old model a task of its own. */
+    @Test
+    void theOldModelGetsTheConstantsOfTheJob() {
+        String text =
+                "constant n = 1  module M { place a = %s  transition t : a[1, 1] -> a }  configuration C { instance m : M }";
+        Sources revision = Models.sources(text.formatted("1")).withConstants(Map.of("n", 2));
+
+        Engine.Driver driver = drive(revision.withAgainst(Models.sources(text.formatted("n"))), Duration.ZERO);
 
         assertThat(askedTwice).succeedsWithin(Duration.ofMinutes(1));
         driver.cancel().run();

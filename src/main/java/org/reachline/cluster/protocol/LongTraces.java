@@ -40,8 +40,10 @@ public final class LongTraces {
                                         found.kind(),
                                         found.invariant(),
                                         found.property(),
+                                        found.judgedIn(),
                                         found.configuration(),
                                         List.of(),
+                                        null,
                                         WHY)
                                 : found));
     }

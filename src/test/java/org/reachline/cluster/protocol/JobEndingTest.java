@@ -34,6 +34,24 @@ class JobEndingTest {
         assertThat(stored.counterexamples().getLast()).isEqualTo(SHORT);
     }
 
+    @Test
+    void aFindingWithoutItsTraceStillNamesTheConfigurationThatItWasJudgedIn() {
+        var local = new Counterexample(
+                Counterexample.Kind.PROPERTY,
+                null,
+                "quick",
+                "Setup",
+                "C",
+                deadlock(randomNames(3)).trace(),
+                1,
+                null);
+
+        var shorter = (Result.Unanswered) LongTraces.fewer(failure(local)).orElseThrow();
+
+        assertThat(shorter.counterexamples().getFirst().trace()).isEmpty();
+        assertThat(shorter.counterexamples().getFirst().site()).isEqualTo("Setup");
+    }
+
     private static Result failure(Counterexample found) {
         return new Result.Unanswered("model", "job", Status.FAILED, "its own error", List.of(found, SHORT));
     }

@@ -21,14 +21,22 @@ NAMES = (
 )
 
 
-def heeds_fairness(claim: Property) -> bool:
-    def within(formula: Formula) -> bool:
-        kind = formula[0]
-        return kind in ("AF", "AU", "EG") or (
-            kind not in ("name", "compare", "in", "live") and any(map(within, formula[1:]))
-        )
+def speaks_of_fair_paths(formula: Formula | None) -> bool:
+    if formula is None or formula[0] in ("name", "compare", "in", "live"):
+        return False
+    return formula[0] in ("AF", "AU", "EG") or any(map(speaks_of_fair_paths, formula[1:]))
 
-    return bool(claim.response) or within(claim.first)
+
+def heeds_fairness(claim: Property) -> bool:
+    return bool(claim.response) or speaks_of_fair_paths(claim.first)
+
+
+def without_local_path(graph: Graph, name: str) -> set[int]:
+    view, claims = View(graph, name), graph.nets[name].properties.values()
+    pathless = view.states - view.always(view.states) if any(map(heeds_fairness, claims)) else set()
+    if any(speaks_of_fair_paths(side) for claim in claims for side in (claim.first, claim.response)):
+        return pathless
+    return pathless - before(graph.urgent, view.edges)
 
 
 def without_fair_path(graph: Graph, claims: list[Property]) -> set[int]:
@@ -77,14 +85,13 @@ def failures(graph: Graph) -> set[tuple[str, str]]:
     """Returns pairs of a built-in property and a configuration in which it fails."""
     model, whole = graph.model, View(graph)
     steps = [edge for edge in whole.edges if edge.step]
-    local = {name: list(net.properties.values()) for name, net in graph.nets.items()}
-    views = [View(graph, name) for name, claims in local.items() if any(map(heeds_fairness, claims))]
-    pathless = without_fair_path(graph, sum(local.values(), model.properties))
+    claims = model.properties + [claim for net in graph.nets.values() for claim in net.properties.values()]
+    pathless = without_fair_path(graph, claims)
     failing = {
         "no_standstill": standstills(graph),
         "no_time_lock": whole.states - before(graph.unhurried | graph.urgent, steps),
         "no_event_lost": {edge.source for edge in steps if graph.net(edge.source).loses_event(edge.step)},
-        "fair_path_exists": pathless.union(*(view.states - view.always(view.states) for view in views)),
+        "fair_path_exists": pathless.union(*(without_local_path(graph, name) for name in graph.nets)),
     }
     found = {(name, graph.net(state).name) for name, states in failing.items() for state in states}
     entered = {state.configuration for state in graph.states}

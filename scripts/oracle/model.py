@@ -176,9 +176,9 @@ def unordered(formula: Formula) -> Formula:
     kind = formula[0]
     if kind == "compare":
         return kind, tuple(sorted(formula[1])), *formula[2:]
-    if kind in ("name", "in"):
+    if kind in ("name", "in", "live"):
         return formula
     operands = [unordered(operand) for operand in formula[1:]]
     if kind in ("and", "or"):
-        operands = sorted(term for part in operands for term in (part[1:] if part[0] == kind else [part]))
+        operands = sorted((term for part in operands for term in (part[1:] if part[0] == kind else [part])), key=repr)
     return kind, *operands

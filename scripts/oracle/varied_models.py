@@ -40,8 +40,9 @@ class VariedDraw(Draw):
         for scope in [model, *model.modules.values(), *model.configurations.values()]:
             scope.properties = list(map(self.with_constants, scope.properties))
         model.queries = list(map(self.with_constants, model.queries))
-        for block in model.modules.values():
+        for block in model.configurations.values():
             block.invariants = {name: self.naming_numbers(test) for name, test in block.invariants.items()}
+        for block in model.modules.values():
             block.places = {name: self.calculated(tokens) for name, tokens in block.places.items()}
             for arc in (arc for rule in block.transitions for arc in rule.takes):
                 arc.earliest, arc.latest = self.calculated(arc.earliest), self.calculated(arc.latest)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +33,19 @@ final class FairPathsTest {
                 .containsExactly("fair_path_exists in Run");
         ModelOnDisk.of(folder, line + "allow fair_path_exists in Run").check().expect(0);
         ModelOnDisk.of(folder, line + "allow ends in Run").check().expect(0);
+    }
+
+    @Test
+    void anUrgentSwitchEndsAWaitButIsNoPathForALocalFormula() throws IOException {
+        String line = MODULES + """
+                module Press { place idle = 1, stopped, done, sensor = 1  transition stop : idle[1, inf] -> stopped
+                  anytime transition glitch : sensor -> sensor  rare glitch  property ends : %s }
+                configuration Run { instance p : Press }  configuration Service { instance lamp : Lamp }
+                initial Run  urgent switch service : Run -> Service when p.stopped""";
+
+        assertThat(ModelOnDisk.of(folder, line.formatted("AF done")).failures())
+                .containsExactly("fair_path_exists in Run");
+        ModelOnDisk.of(folder, line.formatted("idle leads to done")).check().expect(0);
     }
 
     @ParameterizedTest

@@ -4,14 +4,17 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClaimScope.Presence;
@@ -20,6 +23,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
@@ -137,21 +141,39 @@ final class FairnessResolver {
                 new ClaimScope(List.of(), steps(false), steps(true), progressing));
     }
 
-    /** A local property sees no switch. */
+    /** A local property sees no switch, but a wait is sure to leave by an urgent one. */
     private List<Property> byStepsAlone(IntPredicate waived, List<Claim> others) {
-        List<Integer> doubtful = others.stream()
-                .map(Claim::scope)
-                .filter(scope -> scope.isLocal() && scope.hasFairness())
-                .map(scope -> scope.presence().indexOf(Presence.JUDGED))
-                .distinct()
-                .filter(index -> !waived.test(index) && !surelyLeavesAPath(index))
-                .sorted()
-                .toList();
+        Set<Integer> doubtful = new TreeSet<>();
+        Set<Integer> withUntil = new HashSet<>();
+        for (Claim claim : others) {
+            if (claim.scope().isLocal() && claim.scope().hasFairness()) {
+                int judged = claim.scope().presence().indexOf(Presence.JUDGED);
+                doubtful.add(judged);
+                if (!(claim instanceof Claim.LeadsTo leads)
+                        || Stream.of(leads.trigger(), leads.response())
+                                .anyMatch(side -> claim.scope().bearingOn(side).hasFairness())) {
+                    withUntil.add(judged);
+                }
+            }
+        }
+        // No path ends at rest while an urgent switch is open, so a rare step may be all that is left there.
+        Set<Integer> hurried = model.switches().stream()
+                .filter(Switch::urgent)
+                .map(Switch::source)
+                .filter(withUntil::contains)
+                .collect(Collectors.toSet());
+        doubtful.removeIf(index -> waived.test(index)
+                || (hurried.contains(index) ? indexes(true, index).isEmpty() : surelyLeavesAPath(index)));
+        Predicate<Switch> endsWaits =
+                change -> change.urgent() && doubtful.contains(change.source()) && !withUntil.contains(change.source());
         List<Presence> presence =
                 new ArrayList<>(Collections.nCopies(model.configurations().size(), Presence.ABSENT));
         doubtful.forEach(index -> presence.set(index, Presence.SHARED));
         ClaimScope shared = new ClaimScope(presence, steps(false), steps(true));
-        StateFormula formula = StateFormula.allGlobally(HAS_PATH);
+        StateFormula leaving = StateFormula.existsFinally(StateFormula.opening(
+                model, index -> endsWaits.test(model.switches().get(index))));
+        StateFormula formula = StateFormula.allGlobally(
+                model.switches().stream().anyMatch(endsWaits) ? StateFormula.or(List.of(leaving, HAS_PATH)) : HAS_PATH);
         return doubtful.stream()
                 .map(index -> new Property(
                         Allowance.FAIR_PATH_EXISTS.word(),

@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.platform.transport.Peer;
@@ -36,7 +34,13 @@ public final class RetentionLedger {
     /** What a member was last started with, and what it stands for. */
     record Stand(long givenMillis, long keptMillis) {}
 
-    record Stored(long keptMillis, Map<String, Stand> members) {}
+    record Stored(long keptMillis, Map<String, Stand> members) {
+        /** Has all members stand for a longer retention, so that it takes all of them to shorten it. */
+        Stored raisedTo(long millis) {
+            return new Stored(
+                    millis, Map.copyOf(Maps.transformValues(members, stand -> new Stand(stand.givenMillis(), millis))));
+        }
+    }
 
     private final Catalog.Lead lead;
     private final String self;
@@ -93,10 +97,7 @@ public final class RetentionLedger {
             boolean hasJobs = !lead.sizes(JobKeys.JOB).isEmpty();
             store(new Stored(hasJobs ? Math.max(leastMillis, defaultMillis) : leastMillis, Map.of()));
         } else if (stored.keptMillis() < leastMillis) {
-            store(new Stored(
-                    leastMillis,
-                    Map.copyOf(Maps.transformValues(
-                            stored.members(), stand -> new Stand(stand.givenMillis(), leastMillis)))));
+            store(stored.raisedTo(leastMillis));
         } else if (knowsMore) {
             store(stored);
         }
@@ -129,15 +130,21 @@ public final class RetentionLedger {
             Optional<Stand> stand = standOf(name, before)
                     .map(own -> new Stand(own.givenMillis(), Math.max(leastMillis, own.keptMillis())));
             stand.ifPresent(known -> stands.put(name, known));
-            longest = Math.max(longest, stand.map(Stand::keptMillis).orElse(before.keptMillis()));
+            // One that this leader has not heard may have restarted with another value.
+            longest = Math.max(
+                    longest,
+                    stand.filter(_ -> givenMillis.containsKey(name))
+                            .map(Stand::keptMillis)
+                            .orElse(before.keptMillis()));
         }
-        return new Stored(longest, stands);
+        Stored next = new Stored(longest, stands);
+        return longest > before.keptMillis() ? next.raisedTo(longest) : next;
     }
 
     private Optional<Stand> standOf(String member, Stored before) {
         Stand last = before.members().get(member);
         Long given = givenMillis.get(member);
-        if (given == null || (last != null && last.givenMillis() == given)) {
+        if (given == null || (last != null && given != NOT_GIVEN && last.givenMillis() == given)) {
             return Optional.ofNullable(last);
         }
         if (last == null || given == NOT_GIVEN) {
@@ -162,20 +169,16 @@ public final class RetentionLedger {
                     "Ended jobs are kept for {} days, which is more than the --retention-days of {}. {}",
                     days,
                     overruled,
-                    adviceToShorten(next));
+                    adviceToShorten(next, days));
         }
     }
 
-    /** Names only the members that hold the retention up. One that already has the lower value must leave it out once. */
-    static String adviceToShorten(Stored stored) {
-        SortedMap<String, Stand> holding =
-                new TreeMap<>(Maps.filterValues(stored.members(), stand -> stand.keptMillis() == stored.keptMillis()));
-        Set<String> stuck = Maps.filterValues(
-                        holding, stand -> stand.givenMillis() != NOT_GIVEN && stand.givenMillis() < stand.keptMillis())
-                .keySet();
-        return stuck.isEmpty()
-                ? "It is shortened once every member has restarted with the lower value"
-                : "To shorten that, restart %s without --retention-days, and then every member with the lower value"
-                        .formatted(stuck);
+    /** A member that stands for more than it was given cannot shorten the retention by keeping its value. */
+    private static String adviceToShorten(Stored stored, double days) {
+        return stored.members().values().stream()
+                        .anyMatch(stand -> stand.givenMillis() != NOT_GIVEN && stand.givenMillis() < stand.keptMillis())
+                ? "To shorten that, restart every member with --retention-days " + days
+                        + ", and then with the lower value"
+                : "That changes once every member has restarted with a lower value";
     }
 }

@@ -115,6 +115,23 @@ class MembersRetentionTest {
         assertThat(holdsResult()).isFalse();
     }
 
+    @Test
+    void theMemberThatHasLengthenedItCannotShortenItAlone() {
+        restart(cluster.members, 3 * SHORT_MILLIS);
+        restart(List.of(cluster.members.getFirst()), LONG_MILLIS);
+        restart(List.of(cluster.members.getFirst()), SHORT_MILLIS);
+        assertKeptForLong();
+    }
+
+    @Test
+    @StdIo
+    void nobodyIsToldToGoBackWhileItIsBeingShortened(StdErr log) {
+        restart(List.of(cluster.members.getFirst()), SHORT_MILLIS);
+        assertThat(log.capturedString())
+                .contains("once every member has restarted")
+                .doesNotContain("restart every member with");
+    }
+
     private void assertKeptForLong() {
         cluster.time.pass(LONG_MILLIS * 3 / 4);
         assertThat(holdsResult()).isTrue();

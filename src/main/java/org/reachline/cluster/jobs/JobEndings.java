@@ -86,7 +86,8 @@ public final class JobEndings {
     /** Adds a leftover's ending to a write, as the job's own. */
     EndRecord.Brief adopt(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts, Set<String> deletes) {
         others.remove(id, ending.end(), deletes);
-        long endedUptimeMillis = uptime.nowMillis() - ending.ageMillis();
+        // The endings that the job has here already may be younger.
+        long endedUptimeMillis = uptime.nowMillis() - (others.areKeptFor(id) ? 0 : ending.ageMillis());
         puts.put(JobKeys.END + id, ending.end());
         puts.put(JobKeys.RESULT + id, ending.result());
         puts.put(JobKeys.PLACED_END + id, Records.write(endedUptimeMillis));

@@ -49,6 +49,10 @@ final class OtherEndings {
                 .toList();
     }
 
+    boolean areKeptFor(String job) {
+        return sizes.containsRow(job);
+    }
+
     void remove(String job, byte[] end, Set<String> deletes) {
         delete(job, digestOf(end), deletes);
     }

@@ -262,6 +262,22 @@ class LeftoverImporterTest {
     }
 
     @Test
+    void anOldResultThatTakesThePlaceOfANewCancellationDoesNotTakeThatWithIt() throws IOException {
+        LedgerEntry own = catalog.open(submission("key", 1));
+        other.merge(catalog.asLeftover());
+        LedgerEntry theirs = other.open(submission("key", 1));
+        other.jobs.end(theirs, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
+        other.await(theirs.ended());
+        other.pass(Duration.ofMinutes(50));
+        catalog.end(own, Status.CANCELLED, "here");
+
+        catalog.merge(other.asLeftover());
+        catalog.pass(Duration.ofMinutes(20));
+
+        assertThat(catalog.holds(own.job().id())).isTrue();
+    }
+
+    @Test
     void mergedJobsAreListedByTheirDatesAndTheCatalogsOwnAsTheyCame() throws IOException {
         String first = catalog.finish(submission("first", 1));
         String second = other.finish(submission("second", 1));

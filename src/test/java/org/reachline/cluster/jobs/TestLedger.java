@@ -172,7 +172,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
         network.close();
     }
 
-    private void await(CompletableFuture<?> future) {
+    void await(CompletableFuture<?> future) {
         while (!future.isDone()) {
             Uninterruptibles.takeUninterruptibly(events).run();
         }

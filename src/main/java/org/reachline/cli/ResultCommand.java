@@ -3,9 +3,12 @@ package org.reachline.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Result;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.KnownByName;
@@ -13,6 +16,8 @@ import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.Reporting;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,11 +62,33 @@ final class ResultCommand implements Callable<Integer> {
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
-            return reporting.report(
-                    spec.commandLine(),
-                    () -> tickets(jobs, watcher).stream()
-                            .map(knownByName::applyTo)
-                            .toList());
+            List<Ticket> tickets = new ArrayList<>();
+            int exitCode = reporting.report(spec.commandLine(), () -> {
+                tickets(jobs, watcher).stream().map(knownByName::applyTo).forEach(tickets::add);
+                return tickets;
+            });
+            for (int job = 0; job < tickets.size() && otherEnding == null; job++) {
+                if (tickets.get(job).result().state() == Future.State.SUCCESS
+                        && tickets.get(job).result().resultNow() instanceof Result.Unanswered) {
+                    mentionOtherEndings(jobs.get(job), client);
+                }
+            }
+            return exitCode;
+        }
+    }
+
+    /** A job without a verdict may have got one in another copy of the catalog. */
+    private void mentionOtherEndings(String job, ClusterClient client) {
+        for (JobSummary summary :
+                client.jobs(new JobQuery(null, Set.of(), null, null, null, 1, new JobQuery.Search(job, null, null)))) {
+            int number = 0;
+            for (JobSummary.OtherEnding other : summary.otherEndings()) {
+                spec.commandLine()
+                        .getErr()
+                        .println(
+                                "reachline: job %s was %s in another copy of the catalog; --other-ending %s prints that"
+                                        .formatted(job, other.status().word(), ++number));
+            }
         }
     }
 

@@ -12,6 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.process.LocalCluster;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReservedPorts;
@@ -56,6 +60,57 @@ class LocalClusterTest {
         up(3).expect(0);
 
         assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    @Test
+    void aCopyOfARunningClustersFolderNeitherPassesForItNorStopsIt() throws Exception {
+        up(1).expect(0);
+        Files.createDirectories(folder.resolve("copy/pids"));
+        for (String file : List.of("cluster.json", "nodes.json", "pids/node-1")) {
+            Files.copy(
+                    folder.resolve("cluster").resolve(file),
+                    folder.resolve("copy").resolve(file));
+        }
+
+        assertThat(reachline("cluster", "up", "--data", "copy").expect(3).err())
+                .contains("another process has its port");
+        reachline("cluster", "down", "--data", "copy").expect(0);
+
+        onCluster("status").expect(0);
+    }
+
+    @Test
+    void downDuringUpLeavesNoNode() throws Exception {
+        try (ExecutorService other = Executors.newSingleThreadExecutor()) {
+            Future<CommandRun> up = other.submit(() -> up(1));
+            while (!up.isDone() && Files.notExists(folder.resolve("cluster/pids/node-1"))) {
+                Thread.sleep(10);
+            }
+            new LocalCluster(folder.resolve("cluster"), List.of()).down();
+            up.get().expect(0);
+        }
+        assertThat(reachline("cluster", "ps", "--data", "cluster").out()).contains("down");
+    }
+
+    @Test
+    void onOneCoreUpStartsTheMembersThatTheFileDoesNotList() throws Exception {
+        up(3).expect(0);
+        stop();
+        Path file = folder.resolve("cluster/cluster.json");
+        ClusterFile.read(file).withCatalog(members().subList(0, 1)).write(file);
+
+        CommandRun.launch(
+                        folder,
+                        "env",
+                        "REACHLINE_JAVA_OPTIONS=-XX:ActiveProcessorCount=1",
+                        Main.launcher(),
+                        "cluster",
+                        "up",
+                        "--data",
+                        "cluster")
+                .expect(0);
+
+        assertThat(members()).hasSize(3);
     }
 
     @Test

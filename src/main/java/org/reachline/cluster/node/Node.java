@@ -51,7 +51,7 @@ public final class Node implements AutoCloseable {
     private static final long FAREWELL_MILLIS = 300;
 
     /** Most supervisors kill a process 30 s after they have asked it to stop, or later. */
-    private static final Duration HANDOVER = Duration.ofSeconds(25);
+    public static final Duration HANDOVER = Duration.ofSeconds(25);
 
     private static final Duration HANDOVER_POLL = Duration.ofMillis(100);
 

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Readiness;
@@ -26,12 +29,15 @@ final class Launch {
     /** A node that has just been killed can hold on to its port and its folder for a moment. */
     private static final int MOST_STARTS = 3;
 
+    private static final Duration TIME_TO_FREE_A_PORT = Duration.ofSeconds(10);
+
     private record Started(Process process, int times) {}
 
     private final Processes processes;
     private final ClusterFile cluster;
     private final LocalClusterLayout layout;
     private final Map<Peer, Started> started = new HashMap<>();
+    private final Set<Peer> booted = new HashSet<>();
 
     Launch(Processes processes, ClusterFile cluster, LocalClusterLayout layout) {
         this.processes = processes;
@@ -41,6 +47,9 @@ final class Launch {
 
     /** Waits until all nodes have joined the leader. The file may list some that a restored catalog does not have. */
     void startAll() throws IOException {
+        for (Peer node : layout.peers()) {
+            requireItsPort(node);
+        }
         run(layout.peers(), false);
     }
 
@@ -57,13 +66,19 @@ final class Launch {
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             Stopwatch sinceProgress = Stopwatch.createStarted();
             while (!unready.isEmpty()) {
+                int bootedBefore = booted.size();
                 Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();
-                for (Peer node : unready.subList(0, Math.min(atOnce, unready.size()))) {
+                int booting = 0;
+                for (Iterator<Peer> next = unready.iterator(); next.hasNext() && booting < atOnce; ) {
+                    Peer node = next.next();
                     keepRunning(node);
+                    booting += hasBooted(node) ? 0 : 1;
                     answers.put(node, Readiness.of(node, asMembers, transport));
                 }
-                if (unready.removeIf(node ->
-                        answers.containsKey(node) && answers.get(node).join() && (!asMembers || servesHttp(node)))) {
+                if (unready.removeIf(node -> answers.containsKey(node)
+                                && answers.get(node).join()
+                                && (!asMembers || servesHttp(node)))
+                        || booted.size() > bootedBefore) {
                     sinceProgress.reset().start();
                 } else if (sinceProgress.elapsed().compareTo(PATIENCE) > 0) {
                     throw failure(unready.getFirst(), "did not become ready");
@@ -72,6 +87,24 @@ final class Launch {
                 }
             }
         }
+    }
+
+    /** A node of the cluster that this one is a copy of would answer in its place, with the same name and secret. */
+    private void requireItsPort(Peer node) throws IOException {
+        for (Stopwatch watch = Stopwatch.createStarted();
+                processes.find(node).isEmpty() && PortProbe.isListening(node.host(), node.port());
+                Uninterruptibles.sleepUninterruptibly(POLL)) {
+            if (watch.elapsed().compareTo(TIME_TO_FREE_A_PORT) > 0) {
+                throw new IOException(
+                        "%s could not start, since another process has its port %s. If this folder is a copy of a running cluster's, stop that cluster first"
+                                .formatted(node.name(), node.port()));
+            }
+        }
+    }
+
+    /** Such a node may wait for a member that has yet to be started, so it must not keep others from starting. */
+    private boolean hasBooted(Peer node) {
+        return booted.contains(node) || (PortProbe.isListening(node.host(), node.port()) && booted.add(node));
     }
 
     private void keepRunning(Peer node) throws IOException {

@@ -32,7 +32,7 @@ import org.reachline.platform.transport.Peer;
 public final class LocalCluster {
     private static final JsonMapper JSON = new JsonMapper();
     private static final int DEFAULT_NODES = 3;
-    private static final Duration GRACE = Duration.ofSeconds(5);
+    private static final Duration GRACE = Node.HANDOVER.plusSeconds(5);
     private static final Duration LONGEST_STOP = Duration.ofSeconds(60);
     private static final Duration LONGEST_QUESTION = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(20);
@@ -53,8 +53,7 @@ public final class LocalCluster {
     public void up(int nodes, int port, int threads, long memoryBytes, double retentionDays)
             throws IOException, InterruptedException {
         Files.createDirectories(data);
-        try (FileChannel lock =
-                        FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try (FileChannel lock = openLock();
                 var _ = lock.lock()) {
             Processes processes = processes();
             int formerNodes = Files.exists(layoutFile()) ? layout().nodes() : 0;
@@ -93,9 +92,17 @@ public final class LocalCluster {
                 .toList();
     }
 
-    /** Stops all nodes, and returns when they are gone. Those that do not stop when asked are killed. */
+    /** Stops all nodes, and returns when they are gone. It waits for an {@link #up} that is under way, and kills those that do not stop when asked. */
     public void down() throws IOException {
-        stop(layout().peers(), processes());
+        requireCluster(Files.exists(layoutFile()) || Files.exists(draftFile()) || Files.exists(restoredFile()));
+        try (FileChannel lock = openLock();
+                var _ = lock.lock()) {
+            stop(layout().peers(), processes());
+        }
+    }
+
+    private FileChannel openLock() throws IOException {
+        return FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     /** The layout is written first, so that {@link #down} finds all nodes. A failure takes back those that are new. */
@@ -268,8 +275,12 @@ public final class LocalCluster {
     }
 
     private LocalClusterLayout layout() throws IOException {
-        checkArgument(Files.exists(layoutFile()), "%s holds no cluster; start one with 'cluster up'", data);
+        requireCluster(Files.exists(layoutFile()));
         return JSON.readValue(layoutFile().toFile(), LocalClusterLayout.class);
+    }
+
+    private void requireCluster(boolean found) {
+        checkArgument(found, "%s holds no cluster; start one with 'cluster up'", data);
     }
 
     private Path formedFile() {

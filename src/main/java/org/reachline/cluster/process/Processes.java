@@ -1,5 +1,7 @@
 package org.reachline.cluster.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,12 +43,8 @@ final class Processes {
     /** Returns a node's process. One that has since taken its id, or has ended and not been reaped, is not it. */
     Optional<ProcessHandle> find(Peer node) {
         try {
-            String option = " --data " + data(node) + " ";
             return ProcessHandle.of(Long.parseLong(Files.readString(idFile(node))))
-                    .filter(process -> process.info()
-                            .commandLine()
-                            .filter(line -> line.contains(option))
-                            .isPresent());
+                    .filter(process -> runs(process, node));
         } catch (IOException | NumberFormatException neverStarted) {
             return Optional.empty();
         }
@@ -81,6 +79,19 @@ final class Processes {
         process.getOutputStream().close();
         Files.writeString(idFile(node), String.valueOf(process.pid()));
         return process;
+    }
+
+    /** Java gives only the start of a command line. A node whose cluster's folder was renamed still works in that folder. */
+    private boolean runs(ProcessHandle process, Peer node) {
+        Path facts = Path.of("/proc", String.valueOf(process.pid()));
+        try {
+            String words = new String(Files.readAllBytes(facts.resolve("cmdline")), UTF_8);
+            return words.contains("\0--data\0" + data(node) + "\0")
+                    || (words.contains("\0--name\0" + node.name() + "\0")
+                            && Files.isSameFile(facts.resolve("cwd"), root));
+        } catch (IOException ended) {
+            return false;
+        }
     }
 
     private Path idFile(Peer node) {

@@ -87,6 +87,11 @@ final class BatchingLead implements Catalog.Lead {
     }
 
     @Override
+    public boolean hears(String member) {
+        return replica.hears(member);
+    }
+
+    @Override
     public long freeBytes() {
         return replica.freeBytesOfMajority();
     }

@@ -43,6 +43,11 @@ public interface Catalog {
         /** Returns how much disk space a majority of the members had left when they were last heard. */
         long freeBytes();
 
+        /** Tells whether a member is known to have answered the last call to it. */
+        default boolean hears(String member) {
+            return false;
+        }
+
         /** Completes once a majority has confirmed, after this call, that this lead stands. */
         CompletableFuture<Void> confirm();
 

@@ -42,8 +42,15 @@ public final class CatalogAdmin {
         this.known = List.copyOf(known);
     }
 
-    /** Makes a running node a member, and returns the members. */
+    /** Makes a running node a member, and returns the members. It takes the place of one of its name at another address. */
     public List<Peer> add(Peer node) throws IOException, InterruptedException {
+        Census census = calls.awaitLeader(knownAnd(node));
+        Optional<Peer> namesake = membersIn(census).member(node.name());
+        if (namesake.isPresent()
+                && census.has(
+                        node, itself -> !census.has(namesake.get(), itself::isOfSameNodeAs) && itself.run() == null)) {
+            var _ = regroup(node, group -> group.contains(namesake.get()) ? group.without(node.name()) : group);
+        }
         return regroup(node, group -> group.with(node));
     }
 
@@ -58,11 +65,17 @@ public final class CatalogAdmin {
 
     /** Takes the first step of {@link #replace}, and returns the members with the successor among them. */
     public List<Peer> beginToReplace(String formerName, Peer successor) throws IOException, InterruptedException {
-        checkArgument(!formerName.equals(successor.name()), "a member cannot replace itself; restart it instead");
-        Group before = membersIn(calls.awaitLeader(knownAnd(successor)));
+        checkArgument(
+                !formerName.equals(successor.name()),
+                "a member cannot replace itself; restart it instead, or use 'catalog add' if it has a new address");
+        Census census = calls.awaitLeader(knownAnd(successor));
+        Group before = membersIn(census);
+        boolean wasMember = census.leader().map(MemberStanding::roster).stream()
+                .flatMap(roster -> roster.seen().stream())
+                .anyMatch(node -> node.name().equals(formerName));
         checkArgument(
                 before.member(formerName).isPresent()
-                        || before.member(successor.name()).isPresent(),
+                        || (wasMember && before.member(successor.name()).isPresent()),
                 "%s is not one of the catalog's members %s",
                 formerName,
                 before.names());

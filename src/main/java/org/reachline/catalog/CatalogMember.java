@@ -55,7 +55,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, this::lead, tuning);
         CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
         handler = new CatalogRequestHandler(
-                seat, supervisor, runner, copies, reader, new DiskProbe(folder.folder()), this::lead);
+                transport, seat, supervisor, runner, copies, reader, new DiskProbe(folder.folder()), this::lead);
         leftovers = new LocalLeftovers(copies, seat, tuning.checkEvery());
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.catalog;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +13,8 @@ import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * Answers the calls to a node's part of the catalog, off the I/O thread. Those that need no disk are answered at once,
@@ -26,6 +26,7 @@ import org.reachline.platform.store.Cbor;
 final class CatalogRequestHandler implements AutoCloseable {
     private static final int MAX_WAITING_CALLS = 64;
 
+    private final Transport transport;
     private final Seat seat;
     private final ReplicaSupervisor supervisor;
     private final ReplicaRunner runner;
@@ -38,6 +39,7 @@ final class CatalogRequestHandler implements AutoCloseable {
     private final ExecutorService writes = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
 
     CatalogRequestHandler(
+            Transport transport,
             Seat seat,
             ReplicaSupervisor supervisor,
             ReplicaRunner runner,
@@ -45,6 +47,7 @@ final class CatalogRequestHandler implements AutoCloseable {
             CopyReader reader,
             DiskProbe probe,
             Supplier<Optional<Catalog.Lead>> lead) {
+        this.transport = transport;
         this.seat = seat;
         this.supervisor = supervisor;
         this.runner = runner;
@@ -66,7 +69,7 @@ final class CatalogRequestHandler implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> decodeAndAnswer(byte[] bytes) {
-        checkState(supervisor.hasReadItsFolder(Census.TIMEOUT), "this node has not read its folder yet");
+        supervisor.requireItsFolder(Census.TIMEOUT);
         CatalogRequest<?> request = Cbor.readMessage(bytes, CatalogRequest.class);
         Executor thread = switch (request) {
             case CatalogRequest.Look _,
@@ -74,6 +77,8 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Start _,
                     CatalogRequest.Probe _,
                     CatalogRequest.Canvass _,
+                    CatalogRequest.Testify _,
+                    CatalogRequest.ConfirmLeader _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
             case CatalogRequest.Ask _,
@@ -115,6 +120,11 @@ final class CatalogRequestHandler implements AutoCloseable {
                     Successions.note(requireLead(), replica().members(), former, successor);
                 case CatalogRequest.Get(String key) -> requireLead().get(key).orElse(new byte[0]);
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
+                case CatalogRequest.ConfirmLeader _ -> confirmLeader();
+                case CatalogRequest.Testify testimony -> {
+                    Witness.report(testimony);
+                    yield true;
+                }
                 case CatalogRequest.Probe _ -> probe.start();
                 case CatalogRequest.StartEmpty(Roster roster) -> {
                     copies.addEmpty(roster);
@@ -133,6 +143,15 @@ final class CatalogRequestHandler implements AutoCloseable {
             supervisor.hint(call.caller());
         }
         return replica().answer(call);
+    }
+
+    private CompletableFuture<Boolean> confirmLeader() throws IOException {
+        Peer leader = replica().leader().orElseThrow(() -> new IOException("this member has no leader"));
+        return new CatalogRequest.Confirm()
+                .send(
+                        transport,
+                        leader.name().equals(transport.self().name()) ? transport.self() : leader,
+                        Census.TIMEOUT);
     }
 
     private Catalog.Lead requireLead() throws IOException {

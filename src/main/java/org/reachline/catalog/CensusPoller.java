@@ -30,7 +30,7 @@ final class CensusPoller {
     /** Even a member that follows a leader must learn that it was replaced, or that there is a newer list. */
     private static final Duration AT_REST = Duration.ofSeconds(2);
 
-    /** There may be a thousand nodes that are no members. */
+    /** There may be a thousand nodes that are no members. Beside an only member each is a {@link Witness}, and asks more often. */
     private static final Duration AS_BYSTANDER = Duration.ofSeconds(30);
 
     /** What this node has to do with the catalog, which tells whom it asks and how often. */
@@ -113,7 +113,8 @@ final class CensusPoller {
         BiConsumer<Stream<Peer>, Duration> ask =
                 (nodes, pause) -> nodes.forEach(node -> pauses.merge(Group.addressOf(node), pause, Comparators::min));
         Duration pause = switch (part) {
-            case BYSTANDER -> own.roster() == null ? AT_REST : AS_BYSTANDER;
+            case BYSTANDER ->
+                own.roster() == null || own.roster().group().members().size() == 1 ? AT_REST : AS_BYSTANDER;
             case UNSETTLED -> WHILE_UNSETTLED;
             case FOLLOWER, LEADER -> AT_REST;
         };

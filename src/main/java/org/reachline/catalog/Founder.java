@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
@@ -101,9 +102,17 @@ final class Founder {
             return;
         }
         stopClosedRun.run();
-        Map<Peer, CatalogRequest.Read.Reply> replies =
-                new CatalogRequest.Read(roster).sendToAll(transport, answering, READ_TIMEOUT);
+        Map<String, String> failures = new ConcurrentSkipListMap<>();
+        Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(roster)
+                .sendToAll(
+                        transport,
+                        answering,
+                        READ_TIMEOUT,
+                        (node, failure) -> failures.put(node.name(), String.valueOf(failure.getMessage())));
         if (!members.stream().map(replies::get).allMatch(reply -> reply != null && reply.pledge() == group)) {
+            if (!failures.isEmpty()) {
+                report("This catalog member waits for others to read their copies: " + failures);
+            }
             return;
         }
         List<Holding> all = replies.values().stream()

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
@@ -22,12 +23,21 @@ import org.reachline.platform.transport.Peer;
 
 /** A copy on this node's disk, and what is known of it for as long as nothing runs on it. Thread-safe. */
 final class HeldCopy {
+    /** Damage may pass, and is looked at again. But a founder that could not wait for one reading must find its outcome. */
+    private static final int READINGS_FOR_WHICH_DAMAGE_STANDS = 10;
+
+    private record Finding(CopySummary summary, long standsUntilNanos) {
+        boolean stands() {
+            return summary.condition() == CopySummary.Condition.READ || System.nanoTime() - standsUntilNanos < 0;
+        }
+    }
+
     private final Copy copy;
     private final CopyLabel label;
     private final boolean guessed;
 
     /** Is replaced in case of doubt, so that an inspection which is under way leaves nothing behind. */
-    private volatile AtomicReference<@Nullable CopySummary> summary = new AtomicReference<>();
+    private volatile AtomicReference<@Nullable Finding> summary = new AtomicReference<>();
 
     private HeldCopy(Copy copy, CopyLabel label, boolean guessed) {
         this.copy = copy;
@@ -73,17 +83,27 @@ final class HeldCopy {
 
     /** Returns what the last inspection found. */
     Optional<CopySummary> summary() {
-        return Optional.ofNullable(summary.get());
+        return Optional.ofNullable(summary.get()).map(Finding::summary);
     }
 
-    /** Reads all files, unless they were sound at an earlier call. */
-    CopySummary inspect() throws IOException {
-        AtomicReference<@Nullable CopySummary> slot = summary;
-        CopySummary found = slot.get();
-        if (found == null || found.condition() != CopySummary.Condition.READ) {
-            found = StoredCopy.inspect(copy, label.group());
-            slot.set(found);
+    /**
+     * Reads all files, unless an earlier finding stands.
+     *
+     * @param mend is called if the copy is unusable, and tells whether to read it again
+     */
+    CopySummary inspect(BooleanSupplier mend) throws IOException {
+        AtomicReference<@Nullable Finding> slot = summary;
+        Finding last = slot.get();
+        if (last != null && last.stands()) {
+            return last.summary();
         }
+        long beganNanos = System.nanoTime();
+        CopySummary found = StoredCopy.inspect(copy, label.group());
+        if (found.condition() == CopySummary.Condition.UNUSABLE && mend.getAsBoolean()) {
+            found = StoredCopy.inspect(copy, label.group());
+        }
+        long nowNanos = System.nanoTime();
+        slot.set(new Finding(found, nowNanos + READINGS_FOR_WHICH_DAMAGE_STANDS * (nowNanos - beganNanos)));
         return found;
     }
 

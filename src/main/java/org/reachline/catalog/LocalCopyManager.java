@@ -286,20 +286,20 @@ final class LocalCopyManager {
 
     /** Every reader of a copy that no group runs on calls this first. */
     CopySummary inspectOrMend(HeldCopy held) throws IOException {
-        CopySummary summary = held.inspect();
-        if (summary.condition() != CopySummary.Condition.UNUSABLE) {
-            return summary;
-        }
+        return held.inspect(() -> mend(held));
+    }
+
+    private boolean mend(HeldCopy held) {
         try {
             synchronized (this) {
                 if (leftovers().contains(held) || (!seat.isAdmitted() && own().contains(held))) {
                     held.copy().mend();
                 }
             }
-            return held.inspect();
+            return true;
         } catch (IOException e) {
             LOG.debug("The copy in {} cannot be mended", held.copy().folder(), e);
-            return summary;
+            return false;
         }
     }
 

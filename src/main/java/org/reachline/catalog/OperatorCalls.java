@@ -1,13 +1,16 @@
 package org.reachline.catalog;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -17,6 +20,7 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.OtherProtocolException;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.ServiceFailure;
 import org.reachline.platform.transport.Transport;
 
 /** How the operator's commands find the catalog's nodes. Calls block. For one thread. */
@@ -26,6 +30,7 @@ final class OperatorCalls {
 
     private final Transport transport;
     private final Set<String> ofOtherRelease = new ConcurrentSkipListSet<>();
+    private final Map<Peer, String> troubles = new ConcurrentHashMap<>();
 
     OperatorCalls(Transport transport) {
         this.transport = transport;
@@ -85,7 +90,17 @@ final class OperatorCalls {
                                 .formatted(problem, ofOtherRelease));
     }
 
-    private void noteFailure(Peer node, Throwable failure) {
+    /** Returns the last failure that each running node has answered with, unless it has done better since. */
+    List<String> troublesOfAllBut(Set<Peer> well) {
+        return Maps.filterKeys(troubles, node -> !well.contains(node)).values().stream()
+                .sorted()
+                .toList();
+    }
+
+    void noteFailure(Peer node, Throwable failure) {
+        if (failure instanceof ServiceFailure) {
+            troubles.put(node, String.valueOf(failure.getMessage()));
+        }
         if (failure instanceof OtherProtocolException) {
             ofOtherRelease.add(node.name());
         }

@@ -3,6 +3,7 @@ package org.reachline.catalog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.reachline.catalog.leftover.Leftover;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -14,6 +15,7 @@ import org.reachline.platform.transport.Peer;
  * @param unheard the former members that did not answer, or had lost their copy
  * @param unwritable the former members that answered, and were left out since they cannot write a copy to their disks
  * @param earlier whether an earlier call has done the work. Which copies that found is then not known.
+ * @param leftovers the copies that are not merged, or only in part
  */
 public record Recovery(
         List<Peer> sources,
@@ -21,4 +23,5 @@ public record Recovery(
         List<Peer> unheard,
         List<Peer> unwritable,
         List<Peer> members,
-        boolean earlier) {}
+        boolean earlier,
+        List<Leftover> leftovers) {}

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +71,7 @@ final class RecoveryCommand {
             newest = newestIn(census);
             // The first look only gathers the lists. The next makes two catalogs that the nodes name meet.
             if (look > 0 && hasConfirmedLeader(latest, newest)) {
-                return reportEarlier(newest.orElseThrow());
+                return reportEarlier(newest.orElseThrow(), latest);
             }
             Thread.sleep(OperatorCalls.PAUSE);
         }
@@ -82,13 +83,20 @@ final class RecoveryCommand {
             throws IOException, InterruptedException {
         Set<Peer> answering = census.answers().keySet();
         Map<Peer, List<CopySummary>> copies = Maps.transformValues(
-                new CatalogRequest.Read(newest.orElse(null)).sendToAll(transport, answering, READ_TIMEOUT),
+                new CatalogRequest.Read(newest.orElse(null))
+                        .sendToAll(transport, answering, READ_TIMEOUT, calls::noteFailure),
                 reply -> Lists.transform(reply.copies(), Holding::copy));
         // A copy that was only formed may stand where a whole one was lost.
         Map<Peer, List<CopySummary>> sources = Maps.filterValues(
                 copies,
                 held -> held.stream()
                         .anyMatch(copy -> copy.condition() != CopySummary.Condition.UNUSABLE && !copy.wasNeverUsed()));
+        List<String> troubles = calls.troublesOfAllBut(copies.keySet());
+        if (sources.isEmpty() && !troubles.isEmpty()) {
+            throw new IOException(
+                    "nothing was changed, since nodes that may have a copy cannot read their folders. Mend that, or stop them: "
+                            + String.join("; ", troubles));
+        }
         if (sources.isEmpty() && !mayStartEmpty) {
             throw calls.failure(
                     "no node that answers has a copy of the catalog that can be read",
@@ -130,6 +138,8 @@ final class RecoveryCommand {
                     .call(transport, group.members().getFirst(), DISK_TIMEOUT);
         }
         var _ = new CatalogRequest.Look(list).sendToAll(transport, answering, Census.TIMEOUT);
+        List<Peer> serving =
+                awaitOutcome(list, answering.stream().filter(canWrite).toList(), true);
         List<String> holders = sources.keySet().stream().map(Peer::name).toList();
         return new Recovery(
                 census.standings()
@@ -145,8 +155,9 @@ final class RecoveryCommand {
                         .filter(member -> !holders.contains(member.name()))
                         .toList(),
                 present.stream().filter(canWrite.negate()).toList(),
-                awaitOutcome(list, answering.stream().filter(canWrite).toList(), true),
-                false);
+                serving,
+                false,
+                leftoversOf(answering, sources.keySet()));
     }
 
     /** Returns the list that the answers agree on. A lone list that shows nothing of this cluster may be a backup's. */
@@ -177,25 +188,34 @@ final class RecoveryCommand {
     }
 
     private boolean hasConfirmedLeader(Census census, Optional<Roster> newest) {
+        // A leader that this command cannot reach is asked through its followers.
         List<Peer> claimants = census.answers().keySet().stream()
-                .filter(node -> census.has(node, MemberStanding::leads))
+                .filter(node -> census.has(node, standing -> standing.run() != null))
                 .toList();
         return newest.isPresent()
-                && !new CatalogRequest.Confirm()
+                && !new CatalogRequest.ConfirmLeader()
                         .sendToAll(transport, claimants, Census.TIMEOUT)
                         .isEmpty();
     }
 
     /** Ends a recovery whose command was interrupted before the connection file showed it. */
-    private Recovery reportEarlier(Roster list) throws IOException, InterruptedException {
+    private Recovery reportEarlier(Roster list, Census census) throws IOException, InterruptedException {
         Group group = list.group();
+        boolean isReached = known.stream().anyMatch(node -> census.has(node, standing -> standing.run() != null));
         if (list.recoveredUpTo() == 0
                 || !additions.stream().allMatch(group::contains)
                 || (known.size() == group.members().size() && known.stream().allMatch(group::contains))) {
-            throw needless();
+            throw isReached ? needless() : new MovedCatalogException(group);
         }
         List<Peer> absent = known.stream().filter(node -> !group.contains(node)).toList();
-        return new Recovery(List.of(), Optional.empty(), absent, List.of(), awaitOutcome(list, List.of(), false), true);
+        return new Recovery(
+                List.of(),
+                Optional.empty(),
+                absent,
+                List.of(),
+                awaitOutcome(list, List.of(), false),
+                true,
+                leftoversOf(census.answers().keySet(), Set.of()));
     }
 
     /**
@@ -238,6 +258,22 @@ final class RecoveryCommand {
             if (overdue) {
                 requireWork(census, lagging, leader != null);
                 time.reset().start();
+            }
+        }
+    }
+
+    /** Returns the copies that are not wholly in the catalog. A source that is silent now, or has not offered its copy, has one. */
+    private List<Leftover> leftoversOf(Set<Peer> asked, Set<Peer> sources) throws InterruptedException {
+        for (Stopwatch time = Stopwatch.createStarted(); ; Thread.sleep(OperatorCalls.PAUSE)) {
+            Census census = calls.census(sources);
+            List<Leftover> left = new ArrayList<>(LeftoverExchange.ask(transport, asked));
+            sources.stream()
+                    .filter(node -> !census.has(node, standing -> standing.run() != null || !standing.holdsCopy()))
+                    .forEach(node ->
+                            left.add(new Leftover(node.name(), "its folder", "", true, Leftover.State.WAITING, "")));
+            if (time.elapsed().compareTo(DISK_TIMEOUT) >= 0
+                    || left.stream().noneMatch(leftover -> leftover.state() == Leftover.State.WAITING)) {
+                return left;
             }
         }
     }

@@ -13,6 +13,9 @@ import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.leftover.RemotePagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.SoleRun;
 import org.reachline.catalog.raft.Admission;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
@@ -34,6 +37,7 @@ final class ReplicaRunner {
     private volatile boolean inUse;
 
     private volatile long changingSinceNanos;
+    private volatile CatalogRequest.@Nullable Start founding;
 
     ReplicaRunner(Transport transport, LocalCopyManager copies, MemberTuning tuning) {
         this.transport = transport;
@@ -44,6 +48,19 @@ final class ReplicaRunner {
     /** Returns the run unless it has ended. */
     Optional<Replica> replica() {
         return Optional.ofNullable(replica).filter(run -> run.failure().isEmpty());
+    }
+
+    Optional<SoleRun> soleRun() {
+        CatalogRequest.Start start = founding;
+        if (start == null) {
+            return Optional.empty();
+        }
+        CopySummary source = start.source();
+        return replica()
+                .filter(run -> run.group().equals(start.group())
+                        && run.members().members().size() == 1)
+                .map(run ->
+                        new SoleRun(new Reach(source.group(), source.last(), source.changedAtMillis()), run.reach()));
     }
 
     /** Tells whether a run is starting, or has ended and not yet let go of the files. */
@@ -58,6 +75,7 @@ final class ReplicaRunner {
     /** Seeds the group that a founder has started, and runs in it. */
     void start(Seat.Order order) throws IOException {
         CatalogRequest.Start start = order.start();
+        founding = start;
         long digest = start.source().digest();
         PagedTable loan = new RemotePagedTable(
                 transport,

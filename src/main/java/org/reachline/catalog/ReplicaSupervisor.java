@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -60,6 +62,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final Supplier<Optional<Catalog.Lead>> lead;
     private final CensusPoller poller;
     private final Founder founder;
+    private final Witness witness;
     private final long process = new SecureRandom().nextLong();
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-supervisor");
     private final Stopwatch sinceRescan = Stopwatch.createStarted();
@@ -69,7 +72,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private volatile @Nullable Roster stored;
     private @Nullable Replica caughtUp;
 
-    private String lastTrouble = "";
+    private volatile String lastTrouble = "";
 
     ReplicaSupervisor(
             Transport transport,
@@ -86,6 +89,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.runner = runner;
         this.lead = lead;
         poller = new CensusPoller(transport, seat);
+        witness = new Witness(transport, folder);
         founder = new Founder(transport, tuning, this::stopEndedRun);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
@@ -97,6 +101,15 @@ final class ReplicaSupervisor implements AutoCloseable {
     /** Waits for a node that has just started. Until this is so it must not answer, since it would seem empty. */
     boolean hasReadItsFolder(Duration patience) {
         return Uninterruptibles.awaitUninterruptibly(loading, patience);
+    }
+
+    /** Like {@link #hasReadItsFolder}, but throws with the cause, and at once if a reading has failed. */
+    void requireItsFolder(Duration patience) {
+        String trouble = lastTrouble;
+        checkState(
+                hasReadItsFolder(trouble.isEmpty() ? patience : Duration.ZERO),
+                "this node has not read its folder yet %s",
+                trouble);
     }
 
     /** Takes note of a caller whose group takes this node for a member. For any thread. */
@@ -117,7 +130,8 @@ final class ReplicaSupervisor implements AutoCloseable {
                 copies.listOfCurrent().orElse(null),
                 seat.pledge(),
                 runner.replica().isEmpty() && (seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
-                runner.replica().map(Replica::glance).orElse(null));
+                runner.replica().map(Replica::glance).orElse(null),
+                runner.soleRun().orElse(null));
     }
 
     @Override
@@ -289,6 +303,10 @@ final class ReplicaSupervisor implements AutoCloseable {
             if (sinceRescan.elapsed().compareTo(RESCAN_EVERY) >= 0) {
                 sinceRescan.reset().start();
                 copies.rescan();
+            }
+            Optional<MemberStanding> leader = poller.last().leader().filter(node -> node.process() != process);
+            if (leader.isPresent()) {
+                witness.watch(leader.get());
             }
         } catch (IOException e) {
             report("it cannot keep its folder up to date: " + e.getMessage());

@@ -1,11 +1,14 @@
 package org.reachline.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,13 +16,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.CatalogAdmin;
+import org.reachline.catalog.MovedCatalogException;
 import org.reachline.catalog.Recovery;
+import org.reachline.catalog.leftover.Leftover;
 import org.reachline.check.report.Printable;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.MemberAddresses;
+import org.reachline.cli.output.StatusReport;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import picocli.CommandLine.Command;
@@ -59,7 +66,7 @@ final class CatalogCommand {
         });
     }
 
-    @Command(name = "add", description = "Make a running node one more member.")
+    @Command(name = "add", description = "Make a running node one more member, or move a member to its new address.")
     void add(
             @Mixin ConnectionOption connection,
             @Parameters(paramLabel = "NODE", description = "A node's name, as status shows it.") String name)
@@ -85,12 +92,21 @@ final class CatalogCommand {
             @Option(names = "--start-empty", description = "If no copy is found, go on without jobs and results.")
                     boolean startEmpty)
             throws IOException, InterruptedException {
-        List<Peer> nodes = Objects.requireNonNullElse(additions, List.<String>of()).stream()
-                .map(MemberAddresses::parse)
-                .toList();
+        List<Peer> nodes = MemberAddresses.parse(Objects.requireNonNullElse(additions, List.of()));
+        List<Leftover> unmerged = new ArrayList<>();
         change(connection, admin -> {
-            Recovery recovery = admin.recover(nodes, startEmpty);
+            Recovery recovery;
+            try {
+                recovery = admin.recover(nodes, startEmpty);
+            } catch (MovedCatalogException moved) {
+                out().println(
+                                "The catalog needs no recovery, but has moved to other members. Use 'catalog add' or 'catalog replace' to change them.");
+                return moved.members();
+            }
             describe(recovery);
+            recovery.leftovers().stream()
+                    .filter(copy -> copy.state() == Leftover.State.WAITING || copy.state() == Leftover.State.STUCK)
+                    .forEach(unmerged::add);
             if (!recovery.unwritable().isEmpty()) {
                 out().println("Left out, since they cannot write to their disks or have no room for the catalog: "
                         + names(recovery.unwritable()) + ".");
@@ -98,6 +114,14 @@ final class CatalogCommand {
 
             return recovery.members();
         });
+        if (!unmerged.isEmpty()) {
+            throw new IOException(
+                    "the catalog serves, but may lack jobs until the copies of %s are merged. Keep those disks, and watch 'status'"
+                            .formatted(unmerged.stream()
+                                    .map(Leftover::node)
+                                    .distinct()
+                                    .toList()));
+        }
     }
 
     @Command(
@@ -120,6 +144,7 @@ final class CatalogCommand {
 
     private void change(ConnectionOption connection, Change change) throws IOException, InterruptedException {
         ClusterFile cluster = read(connection);
+        requireRewritable(connection.file());
 
         List<Peer> members;
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
@@ -131,9 +156,24 @@ final class CatalogCommand {
         out().println("Updated " + connection.file() + ". Replace its other copies with it.");
     }
 
+    /** Only a try shows whether a file can be replaced. */
+    private static void requireRewritable(Path file) throws IOException {
+        checkArgument(
+                Files.isRegularFile(file),
+                "nothing was changed, since %s is no file that can take the new members",
+                file);
+        try {
+            DurableFiles.rewrite(file, Files.readAllBytes(file));
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "nothing was changed, since %s cannot be rewritten (%s). Use a copy of it in a folder that you can write"
+                            .formatted(file, e));
+        }
+    }
+
     /** Holds the members of a replacement that is under way. The connection file may name only the one that leaves. */
-    private static Path changing(ConnectionOption connection) {
-        return Path.of(connection.file() + ".changing");
+    private static Path changing(ConnectionOption connection) throws IOException {
+        return Path.of(connection.file().toRealPath() + ".changing");
     }
 
     private static ClusterFile read(ConnectionOption connection) throws IOException {
@@ -149,13 +189,18 @@ final class CatalogCommand {
 
     private void describe(Recovery recovery) {
         String holders = recovery.unheard().isEmpty() ? "a damaged or restored disk" : names(recovery.unheard());
+        List<Peer> whole = recovery.sources().stream()
+                .filter(node -> recovery.leftovers().stream()
+                        .noneMatch(copy -> copy.node().equals(node.name())))
+                .toList();
         if (recovery.earlier()) {
             out().println("The catalog has been recovered already.");
         } else if (recovery.sources().isEmpty()) {
             out().println("No node that answered has a copy, so the catalog starts empty.");
-        } else {
-            out().println("Kept all that the copies of " + names(recovery.sources()) + " held.");
+        } else if (!whole.isEmpty()) {
+            out().println("Kept all that the copies of " + names(whole) + " held.");
         }
+        recovery.leftovers().forEach(copy -> out().println(Printable.lines(StatusReport.leftover(copy))));
         String since = recovery.lastChange()
                 .map(time -> " acknowledged after " + time.truncatedTo(ChronoUnit.SECONDS))
                 .orElse("");
@@ -165,7 +210,7 @@ final class CatalogCommand {
 
     /** A leader that has only just begun, as after the last change of members, does not list every node yet. */
     private static Peer runningNode(ConnectionOption connection, String name) throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(read(connection))) {
+        try (ClusterClient client = new ClusterClient(withPresentMembers(read(connection)))) {
             for (int look = 0; look < LOOKS_FOR_A_NODE; look++) {
                 Optional<Peer> found = client.status().nodes().stream()
                         .map(ClusterStatus.NodeStatus::peer)
@@ -178,6 +223,13 @@ final class CatalogCommand {
             }
         }
         throw new IllegalArgumentException("no running node is called " + name + "; 'status' lists them");
+    }
+
+    /** Former members serve no HTTP, but know their successors. */
+    private static ClusterFile withPresentMembers(ClusterFile cluster) throws IOException, InterruptedException {
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            return cluster.withCatalog(new CatalogAdmin(transport, cluster.catalog()).members());
+        }
     }
 
     private static String names(List<Peer> nodes) {

@@ -111,8 +111,7 @@ final class ClusterCommand {
             throws IOException {
         checkArgument(
                 !Files.exists(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
-        ClusterFile cluster =
-                ClusterFile.create(members.stream().map(MemberAddresses::parse).toList());
+        ClusterFile cluster = ClusterFile.create(MemberAddresses.parse(members));
         cluster.write(file);
         out().println("Copy " + file + " to every machine. On each member, once:");
         out().println("  reachline cluster form --cluster FILE --data DIR\nThen start the members:");

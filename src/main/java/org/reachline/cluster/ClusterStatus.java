@@ -11,18 +11,21 @@ import org.reachline.platform.transport.Peer;
  * The nodes that the leader hears, and the work in hand.
  *
  * @param catalog the names of the catalog's members, up or down
+ * @param down those of them that the leader does not hear at their addresses
  * @param progress the sum over the running tasks
  * @param leftovers the unused copies of the catalog that nodes still hold
  */
 public record ClusterStatus(
         String leader,
         List<String> catalog,
+        List<String> down,
         List<NodeStatus> nodes,
         List<LostNode> lost,
         Backlog backlog,
         Progress progress,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Leftover> leftovers) {
     public ClusterStatus {
+        down = Objects.requireNonNullElse(down, List.of());
         leftovers = Objects.requireNonNullElse(leftovers, List.of());
     }
 

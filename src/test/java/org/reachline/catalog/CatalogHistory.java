@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.leftover.LeftoverExchange;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -63,7 +67,10 @@ final class CatalogHistory implements AutoCloseable {
         UPDATE_FILE,
         GO_BACK,
         SECOND_CATALOG,
-        LATER_DISK
+        LATER_DISK,
+        /** The steps from here on are taken only by {@link #runWithDamageAndNewSecrets}. */
+        DAMAGE,
+        NEW_SECRET
     }
 
     private interface Command {
@@ -88,6 +95,7 @@ final class CatalogHistory implements AutoCloseable {
     private final Map<String, List<Peer>> files = new HashMap<>();
     private final ListMultimap<String, Path> backups = ArrayListMultimap.create();
     private volatile List<Peer> newestFile;
+    private String certificate = "certificate";
     private Thread operator = new Thread(() -> {});
 
     /** The nodes' folders are disks in the root. Their names hold the seed, so that histories can run side by side. */
@@ -112,10 +120,19 @@ final class CatalogHistory implements AutoCloseable {
         TestGroup.awaitTrue(() -> clients.acknowledged.size() > 10);
     }
 
-    /** Each seed has its own mix of faults, so that rare ones meet. */
     void run(int count) throws IOException {
+        run(count, List.of());
+    }
+
+    void runWithDamageAndNewSecrets(int count) throws IOException {
+        run(count, List.of(Step.DAMAGE, Step.DAMAGE, Step.DAMAGE, Step.DAMAGE, Step.NEW_SECRET, Step.NEW_SECRET));
+    }
+
+    /** Each seed has its own mix of faults, so that rare ones meet. */
+    private void run(int count, List<Step> further) throws IOException {
         List<Step> mix = new ArrayList<>(
                 List.of(Step.START, Step.START, Step.START, Step.HEAL, Step.HEAL, Step.BACK_UP, Step.BACK_UP));
+        mix.addAll(further);
         for (Step step : EnumSet.range(Step.START, promised ? Step.REPLACE : Step.LATER_DISK)) {
             mix.addAll(Collections.nCopies(random.nextInt(3), step));
         }
@@ -149,6 +166,18 @@ final class CatalogHistory implements AutoCloseable {
             Uninterruptibles.joinUninterruptibly(operator, TIME_TO_SETTLE.multipliedBy(2));
         }
         var _ = awaitAllServed(TIME_TO_SETTLE);
+    }
+
+    /** Accepts the copies that are listed as perhaps another cluster's, as they turn up. */
+    void acceptListedCopies() throws IOException {
+        Transport asker = network.join("operator");
+        for (long round = 0; round < TIME_TO_SETTLE.toSeconds() && !awaitAllServed(Duration.ofSeconds(1)); round++) {
+            for (Leftover copy : LeftoverExchange.ask(asker, Lists.transform(names, MemoryNetwork::peer))) {
+                if (copy.state() == Leftover.State.FOREIGN) {
+                    LeftoverExchange.accept(asker, MemoryNetwork.peer(copy.node()), copy);
+                }
+            }
+        }
     }
 
     List<Catalog.Lead> leads() {
@@ -223,6 +252,12 @@ final class CatalogHistory implements AutoCloseable {
                 take(Step.RECOVER, lone);
                 Uninterruptibles.joinUninterruptibly(operator, TIME_TO_SETTLE.dividedBy(3));
             }
+            case DAMAGE -> damage(some.getFirst());
+            case NEW_SECRET -> {
+                endCommand();
+                certificate = "certificate " + steps.size();
+                take(Step.RESTART, names);
+            }
             case LATER_DISK -> {
                 List<String> one = some.subList(0, 1);
                 swapDisks(one, name -> Iterables.getLast(backups.get(name), null));
@@ -285,6 +320,32 @@ final class CatalogHistory implements AutoCloseable {
         start(up);
     }
 
+    /** Flips a bit. Only one in a snapshot or a log can destroy anything. */
+    private void damage(String name) throws IOException {
+        stop(List.of(name));
+        Path disk = Files.createDirectories(root.resolve(name));
+        String part = pick(List.of(
+                "members",
+                "1/group",
+                "1/group|members",
+                "1/snapshots/\\d+",
+                "1/snapshots/.*values",
+                "1/log/.*/log_.*"));
+        int offset = random.nextInt(20_000);
+        if (part.contains("snapshots") || part.contains("log")) {
+            destroyed.addAll(JobFacts.onDisk(disk));
+        }
+        try (Stream<Path> tree = Files.walk(disk)) {
+            for (Path file : tree.filter(
+                            path -> disk.relativize(path).toString().matches(part))
+                    .toList()) {
+                TestGroup.flipByte(file, offset);
+            }
+        }
+        noteWhatSurvives();
+        start(List.of(name));
+    }
+
     /** Gives nodes the disks that a function names, or empty ones for null. */
     private void swapDisks(List<String> some, Function<String, Path> images) throws IOException {
         stop(some);
@@ -296,10 +357,14 @@ final class CatalogHistory implements AutoCloseable {
                 copy(image, root.resolve(name));
             }
         }
+        noteWhatSurvives();
+        start(some);
+    }
+
+    private void noteWhatSurvives() {
         // A holder may yet delete a leftover on the word of a leader whose disk is now gone.
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(weather.delayed > 0 ? 800 : 200));
         names.forEach(name -> destroyed.removeAll(JobFacts.onDisk(root.resolve(name))));
-        start(some);
     }
 
     private boolean awaitAllServed(Duration patience) {
@@ -323,7 +388,8 @@ final class CatalogHistory implements AutoCloseable {
                 Transport transport = new DelayingTransport(network.join(name), weather);
                 running.put(
                         name,
-                        new JobTakingNode(transport, root.resolve(name), TestGroup.listing(fileOf(name)), clients));
+                        new JobTakingNode(
+                                transport, root.resolve(name), new Listing(certificate, fileOf(name)), clients));
             }
         }
     }

@@ -72,15 +72,33 @@ class CatalogHistoryTest {
                 history.callTheOperator();
             }
 
-            List<Catalog.Lead> leads =
-                    TestGroup.await(() -> Optional.of(history.leads()).filter(found -> !found.isEmpty()));
-            assertThat(leads)
-                    .as("leaders with seed %d, after %s", seed, history.steps)
-                    .hasSize(1);
-            assertThat(history.missingIn(leads.getFirst()))
-                    .as("lost with seed %d, after %s", seed, history.steps)
-                    .isEmpty();
-            assertThat(history.clients.failures).isEmpty();
+            assertOneServesAll(history, seed);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItDoesWithDamagedFilesAndNewSecrets(long seed) throws IOException {
+        try (CatalogHistory history = new CatalogHistory(root, disks, -seed, false)) {
+            history.runWithDamageAndNewSecrets(STEPS);
+            if (!history.settles()) {
+                history.callTheOperator();
+                history.acceptListedCopies();
+            }
+
+            assertOneServesAll(history, seed);
+        }
+    }
+
+    private static void assertOneServesAll(CatalogHistory history, long seed) {
+        List<Catalog.Lead> leads =
+                TestGroup.await(() -> Optional.of(history.leads()).filter(found -> !found.isEmpty()));
+        assertThat(leads)
+                .as("leaders with seed %d, after %s", seed, history.steps)
+                .hasSize(1);
+        assertThat(history.missingIn(leads.getFirst()))
+                .as("lost with seed %d, after %s", seed, history.steps)
+                .isEmpty();
+        assertThat(history.clients.failures).isEmpty();
     }
 }

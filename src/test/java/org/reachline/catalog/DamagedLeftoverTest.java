@@ -6,6 +6,7 @@ import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -143,6 +145,24 @@ class DamagedLeftoverTest {
         Files.createDirectory(copy.snapshots().folder());
 
         assertThat(leftovers().open(copy).get("early")).isPresent();
+    }
+
+    /** A founder that could not wait for the first reading would never get an answer. */
+    @Test
+    void aDamagedCopyThatIsSlowToReadIsNotReadAgainAtOnce() throws IOException {
+        Copy copy = shelveACopy();
+        TestGroup.flipByte(filesOf(copy, Set.of(Part.VALUES)).getFirst(), 10);
+        HeldCopy held = HeldCopy.of(copy, new CatalogFolder(root), TestGroup.listing(List.of(peer("a"))), peer("a"));
+        AtomicInteger readings = new AtomicInteger();
+
+        for (int call = 0; call < 2; call++) {
+            held.inspect(() -> {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                return readings.incrementAndGet() > 0;
+            });
+        }
+
+        assertThat(readings).hasValue(1);
     }
 
     private Copy shelveACopy() throws IOException {

@@ -39,9 +39,9 @@ final class JobFacts {
         try {
             for (Copy copy : Iterables.concat(files.current(), files.shelved())) {
                 try {
-                    facts.addAll(in(
-                            StoredCopy.read(copy, GroupId.NONE).table().fingerprints(""),
-                            List.of("end/", "other-end/")));
+                    Table table = StoredCopy.read(copy, GroupId.NONE).table();
+                    table.verifyFiles();
+                    facts.addAll(in(table.fingerprints(""), List.of("end/", "other-end/")));
                 } catch (IOException _) {
                     // It is empty, or has just changed.
                 }

@@ -215,6 +215,24 @@ class MergedCatalogsTest {
         }
     }
 
+    /** The later recovery is run under a clock that is behind, and cannot know of the earlier one. */
+    @Test
+    void aWrongClockDecidesOnlyWhoseMembersStay() throws Exception {
+        try (TestGroup group = new TestGroup(root, 2)) {
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            recoverOn(group, "a", "first");
+            group.stop("a");
+            group.start("b");
+            Roster list = await(() -> group.standing("b")).roster();
+            new CatalogRequest.Look(list.recoveredOn(new Group(List.of(peer("b"))), 1, 0))
+                    .call(group.network.join("behind"), peer("b"), Duration.ofMinutes(1));
+            group.put("second", "kept");
+            group.start("a");
+            assertOneCatalog(group, "a");
+        }
+    }
+
     private static void recoverOn(TestGroup group, String node, String key) throws Exception {
         group.start(node);
         group.admin().recover(List.of(peer(node)), true);

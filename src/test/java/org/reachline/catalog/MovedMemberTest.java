@@ -7,12 +7,15 @@ import static org.reachline.catalog.TestGroup.listing;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.reflect.Reflection;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -124,5 +127,33 @@ class MovedMemberTest {
                                 ? bridge
                                 : link,
                         arguments));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNameThatIsAddedAtAnotherAddressGetsACopyThereAndItsOldMachineGivesWay(boolean freedFirst) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            if (freedFirst) {
+                group.replace("c", "d");
+            }
+            Files.move(group.folder("c"), group.folder("old-machine"));
+            group.network.routeByPort();
+            Peer moved = moved("c");
+            group.start(group.network.join(moved), TestGroup.listing(List.of(peer("a"), peer("b"), moved)));
+
+            assertThat(group.admin().add(moved)).contains(moved).doesNotContain(peer("c"));
+            awaitTrue(() -> group.member("c").caughtUp());
+
+            group.stop("c");
+            group.wipe("c");
+            Files.move(group.folder("old-machine"), group.folder("c"));
+            group.start("c");
+            group.assertNoLeadOn(List.of("c"));
+            awaitTrue(() -> !group.member("c").isMember());
+            assertThat(group.member(group.leader()).members()).contains(moved);
+        }
     }
 }

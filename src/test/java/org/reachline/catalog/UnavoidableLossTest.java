@@ -2,6 +2,8 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +12,13 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.testing.KnownIssue;
 
 /** In each of these, the members that act see just what they would see if all were well, or if they had to wait. */
@@ -31,6 +40,49 @@ class UnavoidableLossTest {
             group.start("a");
 
             assertThat(group.get("job")).as("the write since the backup").isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
+    @StdIo
+    void aNodeThatHasSeenMoreWarnsOfTheOnlyMembersOlderDisk(StdErr log) throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "early");
+            group.stop("a");
+            group.backUp("a");
+            for (String key : List.of("first", "second")) {
+                group.start(List.of("a", "worker"));
+                group.put(key, "acknowledged");
+                Reach reached = await(() -> group.standing("a")).sole().now();
+                CatalogFolder workers = new CatalogFolder(group.folder("worker"));
+                while (workers.readWitnessed()
+                        .filter(seen -> !reached.isBeyond(seen))
+                        .isEmpty()) {
+                    LockSupport.parkNanos(10_000_000);
+                }
+                group.stop(group.runningNames());
+            }
+            assertThat(log.capturedString()).doesNotContain("older disk");
+            group.restore("a");
+
+            group.start(List.of("a", "worker"));
+
+            awaitTrue(() -> log.capturedString().contains("has started on an older disk"));
+        }
+    }
+
+    @Test
+    @KnownIssue(because = "members that are gone look like members that serve behind a cut", failsWith = "the leaders")
+    void theCatalogGoesOnThoughANodeKnowsNewerMembersThatAreGone() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.leader();
+            Roster newer = await(() -> group.standing("a"))
+                    .roster()
+                    .recoveredOn(new Group(List.of(peer("gone"))), 1, System.currentTimeMillis());
+
+            new CatalogRequest.Look(newer).call(group.network.join("returning"), peer("a"), Duration.ofMinutes(1));
+
+            assertThat(group.leads()).as("the leaders").isNotEmpty();
         }
     }
 

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.cli.option.Identity;
+import org.reachline.cli.option.LastAddress;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
+import picocli.CommandLine;
 
 class ClusterCommandTest {
     @TempDir
@@ -30,6 +36,17 @@ class ClusterCommandTest {
         assertThat(ClusterFile.read(file)).isEqualTo(cluster);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b=127.0.0.1", "b=127.0.0.1:7401", "b=127.0.0.1:7399"})
+    void initRefusesMembersWhosePortsCollide(String second) {
+        Path file = folder.resolve("cluster.json");
+        assertThat(CommandRun.of("cluster", "init", "-o", file, "a=127.0.0.1", second)
+                        .expect(2)
+                        .err())
+                .contains("two apart");
+        assertThat(file).doesNotExist();
+    }
+
     @Test
     void aFolderIsFormedOnlyOnce() {
         Path file = folder.resolve("cluster.json");
@@ -39,6 +56,14 @@ class ClusterCommandTest {
         CommandRun.of(form).expect(0);
 
         assertThat(CommandRun.of(form).expect(2).err()).contains("already holds a catalog");
+    }
+
+    @Test
+    void aMemberMaySpellItsAddressInAnotherWay() throws IOException {
+        Peer listed = new Peer("alpha", "::1", 7500, "machine");
+        Identity identity = CommandLine.populateCommand(new Identity(), "--name", "alpha", "--host", "[::1]");
+        assertThat(identity.self(ClusterFile.create(List.of(listed)), new LastAddress(folder)))
+                .isEqualTo(listed);
     }
 
     @Test

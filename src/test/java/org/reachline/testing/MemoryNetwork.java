@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.platform.transport.Handlers;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.ServiceFailure;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
 
@@ -28,6 +30,7 @@ public final class MemoryNetwork implements AutoCloseable {
     private record Direction(String from, String to) {}
 
     private final Map<String, Endpoint> nodes = new ConcurrentHashMap<>();
+    private volatile boolean byPort;
     private final Set<Direction> cuts = ConcurrentHashMap.newKeySet();
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
 
@@ -65,6 +68,11 @@ public final class MemoryNetwork implements AutoCloseable {
     /** Silently loses all that a node sends to others, and all that they send to it. */
     public void isolate(String name) {
         isolated.add(name);
+    }
+
+    /** Has a node reached only at its own port. Otherwise its name is enough. */
+    public void routeByPort() {
+        byPort = true;
     }
 
     public void heal() {
@@ -132,8 +140,8 @@ public final class MemoryNetwork implements AutoCloseable {
                     if (failure == null) {
                         reply.complete(payload);
                     } else {
-                        reply.completeExceptionally(
-                                new IOException(self.name() + ": " + Throwables.getRootCause(failure)));
+                        reply.completeExceptionally(new ServiceFailure(
+                                self, Throwables.getRootCause(failure).toString()));
                     }
                 });
             });
@@ -141,7 +149,9 @@ public final class MemoryNetwork implements AutoCloseable {
 
         private CompletableFuture<Void> carry(Peer to, byte[] payload, Consumer<Endpoint> arrival) {
             try {
-                Endpoint receiver = nodes.get(to.name());
+                Endpoint receiver = Optional.ofNullable(nodes.get(to.name()))
+                        .filter(node -> !byPort || node.self().port() == to.port())
+                        .orElse(null);
                 checkState(
                         receiver != null && !thread.isShutdown(),
                         "the link from %s to %s is down",

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.DurableFiles;
@@ -25,6 +26,8 @@ import org.reachline.platform.store.Folders;
  */
 public record CatalogFolder(Path folder) {
     private static final int ROSTER_VERSION = 1;
+    private static final int WITNESSED_VERSION = 1;
+    private static final String WITNESSED = "witnessed";
 
     /** Earlier releases named a copy after its generation, so any number is a copy's name. */
     private static final String CURRENT = "1";
@@ -97,16 +100,32 @@ public record CatalogFolder(Path folder) {
 
     /** A list that is damaged counts as lost, as on a wiped disk. */
     public Optional<Roster> readRoster() throws IOException {
+        return readNote(rosterFile(), ROSTER_VERSION, Roster.class);
+    }
+
+    public void writeRoster(Roster roster) throws IOException {
+        writeNote(rosterFile(), ROSTER_VERSION, roster);
+    }
+
+    /** Returns how far this node has seen another node's catalog come. */
+    public Optional<Reach> readWitnessed() throws IOException {
+        return readNote(folder.resolve(WITNESSED), WITNESSED_VERSION, Reach.class);
+    }
+
+    public void writeWitnessed(Reach reach) throws IOException {
+        writeNote(folder.resolve(WITNESSED), WITNESSED_VERSION, reach);
+    }
+
+    private static <T> Optional<T> readNote(Path file, int version, Class<T> type) throws IOException {
         try {
-            return Optional.of(ChecksummedFile.read(
-                    rosterFile(), ROSTER_VERSION, (_, body) -> Cbor.read(body.readAllBytes(), Roster.class)));
+            return Optional.of(ChecksummedFile.read(file, version, (_, body) -> Cbor.read(body.readAllBytes(), type)));
         } catch (DamageException | ReadFailure _) {
             return Optional.empty();
         }
     }
 
-    public void writeRoster(Roster roster) throws IOException {
-        ChecksummedFile.write(rosterFile(), ROSTER_VERSION, body -> body.write(Cbor.write(roster)));
+    private void writeNote(Path file, int version, Object note) throws IOException {
+        ChecksummedFile.write(file, version, body -> body.write(Cbor.write(note)));
         makePrivate();
     }
 

@@ -74,9 +74,15 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** Asks the leader to show, by a write, that a majority follows it. */
     record Confirm() implements CatalogRequest<Boolean> {}
 
+    /** Has a member pass a {@link Confirm} on to the one that it takes for the leader. */
+    record ConfirmLeader() implements CatalogRequest<Boolean> {}
+
     /** Asks how many bytes a node has for a copy: 0 if it cannot write. One whose disk hangs does not answer. */
     record Probe() implements CatalogRequest<Long> {}
 
     /** Has a node write an empty copy, so that a group can be founded though all others are lost. */
     record StartEmpty(Roster roster) implements CatalogRequest<Boolean> {}
+
+    /** Tells the only member that a node has seen more of the catalog than it has started from. */
+    record Testify(String witness, Reach origin, Reach seen) implements CatalogRequest<Boolean> {}
 }

@@ -24,7 +24,8 @@ public record MemberStanding(
         @Nullable Roster ofCopy,
         long pledge,
         boolean busy,
-        @Nullable RunStanding run) {
+        @Nullable RunStanding run,
+        @Nullable SoleRun sole) {
     public boolean runsIn(GroupId group) {
         return run != null && run.group().equals(group);
     }

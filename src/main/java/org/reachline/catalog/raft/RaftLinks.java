@@ -52,6 +52,7 @@ final class RaftLinks implements RaftServerRpc {
     private final Tickets tickets = new Tickets();
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
+    private final Map<String, Boolean> answers = new ConcurrentHashMap<>();
 
     RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine) {
         this.transport = transport;
@@ -80,6 +81,10 @@ final class RaftLinks implements RaftServerRpc {
     /** Returns the disk space that a member last told of. One that has not answered yet is taken to have plenty. */
     long freeBytes(String member) {
         return freeBytes.getOrDefault(member, Long.MAX_VALUE);
+    }
+
+    boolean hasAnsweredLastCall(String member) {
+        return answers.getOrDefault(member, false);
     }
 
     /** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
@@ -162,6 +167,7 @@ final class RaftLinks implements RaftServerRpc {
                         transport.self(), own.group(), kind, ticket, message.toByteArray())
                 .send(transport, peer, TIMEOUT)
                 .whenComplete((_, failure) -> {
+                    answers.put(name, failure == null);
                     if (isNewcomer) {
                         setbacks.note(failure);
                     }

@@ -33,6 +33,7 @@ import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -121,6 +122,11 @@ public final class Replica implements AutoCloseable {
         return machine.table().changedAtMillis();
     }
 
+    public Reach reach() {
+        Table table = machine.table();
+        return new Reach(group, table.position(), table.changedAtMillis());
+    }
+
     public CopySummary summary() {
         Table table = machine.table();
         return new CopySummary(
@@ -141,6 +147,10 @@ public final class Replica implements AutoCloseable {
                 .sorted(Comparator.reverseOrder())
                 .toList();
         return free.get(free.size() / 2);
+    }
+
+    public boolean hears(String member) {
+        return member.equals(self.name()) || links.hasAnsweredLastCall(member);
     }
 
     /** Returns the members. While one is added or removed, that one is among them. */

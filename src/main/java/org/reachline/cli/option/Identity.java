@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 public final class Identity {
     static final int DEFAULT_PORT = 7400;
 
-    private static final int HIGHEST_PORT = 65_534;
+    static final int HIGHEST_PORT = 65_534;
 
     @Option(
             names = "--name",
@@ -80,6 +80,13 @@ public final class Identity {
         return self.host();
     }
 
+    private static boolean isAddressOf(Peer member, String host) {
+        return host.equals(member.host())
+                || address(member)
+                        .filter(own -> own.equals(new InetSocketAddress(host, 0).getAddress()))
+                        .isPresent();
+    }
+
     private static Optional<InetAddress> address(Peer node) {
         return Optional.ofNullable(new InetSocketAddress(node.host(), 0).getAddress());
     }
@@ -93,7 +100,7 @@ public final class Identity {
             boolean hasItsAddress = member.host().equals(host) && member.port() == chosenPort;
             if (member.name().equals(chosenName) || (name == null && hasItsAddress)) {
                 checkArgument(
-                        (host == null || host.equals(member.host())) && (port == null || port == member.port()),
+                        (host == null || isAddressOf(member, host)) && (port == null || port == member.port()),
                         "the connection file has %s at %s:%s",
                         member.name(),
                         member.host(),

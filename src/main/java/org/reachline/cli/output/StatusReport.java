@@ -52,7 +52,7 @@ public final class StatusReport {
         return String.join("\n", lines);
     }
 
-    private static String leftover(Leftover leftover) {
+    public static String leftover(Leftover leftover) {
         String state = switch (leftover.state()) {
             case WAITING -> "waits to be merged";
             case STUCK -> "will be tried again: " + leftover.cause();
@@ -77,7 +77,7 @@ public final class StatusReport {
         Set<String> silent = new TreeSet<>(status.catalog());
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             Peer peer = node.peer();
-            String role = silent.remove(peer.name()) ? "catalog" : "";
+            String role = status.down().contains(peer.name()) ? "MOVED" : silent.remove(peer.name()) ? "catalog" : "";
             table.add(
                     peer.name(),
                     peer.machine(),
@@ -90,11 +90,15 @@ public final class StatusReport {
         }
         for (ClusterStatus.LostNode node : status.lost()) {
             Peer peer = node.peer();
-            String role = silent.remove(peer.name()) ? "catalog, DOWN" : "LOST";
+            String role = silent.remove(peer.name()) ? absence(peer.name(), status) : "LOST";
             table.add(peer.name(), peer.machine(), peer.host() + ":" + peer.port(), "", role, "", "", "");
         }
-        silent.forEach(name -> table.add(name, "", "", "", "catalog, DOWN", "", "", ""));
+        silent.forEach(name -> table.add(name, "", "", "", absence(name, status), "", "", ""));
         return table.lines();
+    }
+
+    private static String absence(String member, ClusterStatus status) {
+        return status.down().contains(member) ? "catalog, DOWN" : "catalog, starting";
     }
 
     private static String withSlowness(String role, ClusterStatus.NodeStatus node) {

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
@@ -173,6 +174,10 @@ public final class ClientRequestHandler {
         return confirmed(() -> new ClusterStatus(
                 lead.self().name(),
                 lead.catalogMembers().get().stream().map(Peer::name).toList(),
+                lead.catalogMembers().get().stream()
+                        .filter(this::isDown)
+                        .map(Peer::name)
+                        .toList(),
                 scheduler.nodes(),
                 lost.list(),
                 scheduler.backlog(),
@@ -186,6 +191,12 @@ public final class ClientRequestHandler {
             lead.meters().counter("reachline.jobs.submitted").increment();
             recordWhenEnded(entry);
         }
+    }
+
+    private boolean isDown(Peer member) {
+        return !catalog.hears(member.name())
+                && scheduler.nodes().stream()
+                        .noneMatch(node -> Group.addressOf(node.peer()).equals(Group.addressOf(member)));
     }
 
     private void wake(String job) {

@@ -77,8 +77,7 @@ final class OutgoingLink extends Link {
             }
             case FAILURE -> {
                 if (reply != null) {
-                    reply.completeExceptionally(
-                            new IOException(peer.name() + ": " + new String(frame.payload(), UTF_8)));
+                    reply.completeExceptionally(new ServiceFailure(peer, new String(frame.payload(), UTF_8)));
                 }
             }
         }

@@ -9,9 +9,8 @@ export function nodesView(root) {
   let previous = null;
 
   return async () => {
-    const { leader, catalog, nodes, lost, backlog, progress } = await get("status");
+    const { leader, catalog, down, nodes, lost, backlog, progress } = await get("status");
     const listedIn = (some) => (name) => some.some((node) => node.peer.name === name);
-    const down = catalog.filter((name) => !listedIn(nodes)(name));
     const total = (field) => number(nodes.reduce((sum, node) => sum + node[field], 0));
     const role = (name) => (name === leader ? "leader" : catalog.includes(name) ? "catalog" : "");
     const now = { states: Number(progress.states), millis: performance.now() };

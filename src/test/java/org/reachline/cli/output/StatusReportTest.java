@@ -25,6 +25,22 @@ class StatusReportTest {
         assertThat(reportOf(Progress.NONE)).contains("Tasks:").doesNotContain("Time:");
     }
 
+    @Test
+    void aMemberThatIsHeardButHasNotJoinedYetIsStarting() {
+        ClusterStatus status = new ClusterStatus(
+                "a",
+                List.of("b", "c"),
+                List.of("c"),
+                List.of(),
+                List.of(),
+                new ClusterStatus.Backlog(0, 0, 0, 0, 0),
+                Progress.NONE,
+                List.of());
+        assertThat(StatusReport.of(status, List.of()))
+                .containsPattern("b +catalog, starting")
+                .containsPattern("c +catalog, DOWN");
+    }
+
     private static Progress observed(OwnerTime time) {
         RunHistory history = new RunHistory(Estimate.UNKNOWN, 0);
         history.observe(new Progress(9, 1, Progress.Phase.SEARCHING, 600, 2, 0, time), 1_000);
@@ -34,6 +50,7 @@ class StatusReportTest {
     private static String reportOf(Progress progress) {
         ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0);
         return StatusReport.of(
-                new ClusterStatus("a", List.of(), List.of(), List.of(), backlog, progress, List.of()), List.of());
+                new ClusterStatus("a", List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()),
+                List.of());
     }
 }

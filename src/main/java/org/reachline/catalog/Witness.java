@@ -1,0 +1,53 @@
+package org.reachline.catalog;
+
+import java.io.IOException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.SoleRun;
+import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Remembers how far a catalog of one member has come, and warns if it starts again from less. For one thread. */
+final class Witness {
+    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+
+    private final Transport transport;
+    private final CatalogFolder folder;
+    private @Nullable Reach seen;
+
+    Witness(Transport transport, CatalogFolder folder) {
+        this.transport = transport;
+        this.folder = folder;
+    }
+
+    void watch(MemberStanding member) throws IOException {
+        SoleRun run = member.sole();
+        if (run == null || run.now().equals(seen)) {
+            return;
+        }
+        Reach before = seen != null ? seen : folder.readWitnessed().orElse(null);
+        seen = run.now();
+        if (before != null
+                && !before.group().equals(run.now().group())
+                && before.isBeyond(run.origin())
+                && before.changedAtMillis() != run.origin().changedAtMillis()) {
+            var testimony = new CatalogRequest.Testify(transport.self().name(), run.origin(), before);
+            report(testimony);
+            var _ = testimony.send(transport, member.node(), Census.TIMEOUT);
+        }
+        folder.writeWitnessed(run.now());
+    }
+
+    static void report(CatalogRequest.Testify testimony) {
+        LOG.warn(
+                "The catalog has started on an older disk, which last changed at {}, though {} saw it change at {}. The jobs and results in between are missing until a further node starts on the later disk",
+                Instant.ofEpochMilli(testimony.origin().changedAtMillis()),
+                testimony.witness(),
+                Instant.ofEpochMilli(testimony.seen().changedAtMillis()));
+    }
+}

@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -124,7 +126,15 @@ final class Founder {
                         .filter(credible::contains)
                         .map(held -> new Candidate(reply.getKey(), held.copy())))
                 .toList();
-        List<CopySummary> copies = candidates.stream().map(Candidate::copy).toList();
+        // A member's copy whose label cannot be read may well be its own, so only the operator may pass over its
+        // writes.
+        Stream<CopySummary> unclear = members.stream()
+                .flatMap(member -> requireNonNull(replies.get(member)).copies().stream())
+                .filter(held -> held.madeUnder() == null && !credible.contains(held))
+                .map(held ->
+                        CopySummary.unusable(held.copy().group(), held.copy().acknowledged()));
+        List<CopySummary> copies =
+                Stream.concat(candidates.stream().map(Candidate::copy), unclear).toList();
         Optional<CopySummary> best = CopySummary.bestOf(copies, roster.recoveredUpTo());
         if (best.isEmpty()) {
             LOG.debug("The copies are {}", candidates);

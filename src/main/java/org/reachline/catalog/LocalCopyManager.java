@@ -84,7 +84,7 @@ final class LocalCopyManager {
         List<HeldCopy> current = new ArrayList<>();
         for (Copy copy : folder.current()) {
             HeldCopy known = hold(copy, before.current());
-            HeldCopy found = moved || known.isGuessed() ? hold(copy, List.of()) : known;
+            HeldCopy found = moved ? hold(copy, List.of()) : known;
             current.add(found.label().equals(known.label()) ? known : found);
         }
         List<HeldCopy> aside = new ArrayList<>();
@@ -345,6 +345,11 @@ final class LocalCopyManager {
     private HeldCopy hold(Copy copy, List<HeldCopy> known) throws IOException {
         Optional<HeldCopy> same =
                 known.stream().filter(each -> each.copy().equals(copy)).findAny();
-        return same.isPresent() ? same.get() : HeldCopy.of(copy, folder, seat.listing(), self);
+        if (same.isPresent() && !same.get().isGuessed()) {
+            return same.get();
+        }
+        // The label may have been mended, or its read may have failed only for a while.
+        HeldCopy found = HeldCopy.of(copy, folder, seat.listing(), self);
+        return same.filter(held -> held.label().equals(found.label())).orElse(found);
     }
 }

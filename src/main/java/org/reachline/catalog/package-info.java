@@ -8,7 +8,7 @@
  *       ReplicaSupervisor} and {@code guard}).
  *   <li>Without a leader, all members together found a new group ({@code Founder}). They also wait for any node that a
  *       member's connection file names and that the catalog has never had.
- *   <li>Every other copy is merged into that, and only then deleted ({@code leftover}).
+ *   <li>Every other copy of this catalog is merged into that, and only then deleted ({@code leftover}).
  *   <li>The newest list of members wins ({@code Seat}), so two catalogs that meet become one.
  * </ol>
  *

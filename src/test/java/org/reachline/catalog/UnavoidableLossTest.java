@@ -87,6 +87,30 @@ class UnavoidableLossTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "neither its disk nor its file knows of the successor",
+            failsWith = "the members that must not lead")
+    void aReplacedMemberWithItsOldDiskAndFileWaitsForItsSuccessor() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.replace("a", "b");
+            group.stop(group.runningNames());
+            group.restore("a");
+
+            group.start("a");
+
+            awaitTrue(() -> group.standing("a")
+                    .filter(node -> node.pledge() != 0 || node.roster().hasSeen(peer("b")))
+                    .isPresent());
+            assertThat(await(() -> group.standing("a")).pledge())
+                    .as("the pledge of one of the members that must not lead")
+                    .isZero();
+        }
+    }
+
+    @Test
     @KnownIssue(because = "its disk may be an older one", failsWith = "counts again")
     void oneOfThreeMayRestartWhileAnotherIsDead() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {

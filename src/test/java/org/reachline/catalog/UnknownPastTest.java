@@ -6,14 +6,19 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -248,6 +253,51 @@ class UnknownPastTest {
                     .as("the members that serve")
                     .isEqualTo(group.peers());
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    @KnownIssue(because = "the earlier releases stored nothing but addresses", failsWith = "the other cluster's job")
+    void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, "c");
+            group.wipe("c");
+            Group members = new Group(group.peers());
+            CopyFiles.plant(
+                    group,
+                    "c",
+                    Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
+                    Map.of("foreign", new byte[1]));
+            for (String name : group.names) {
+                loseTheRoster(group, name, Cause.EARLIER_RELEASE);
+            }
+
+            group.start(group.names);
+
+            assertThat(group.get("foreign")).as("the other cluster's job").isEqualTo("absent");
+        }
+    }
+
+    @Test
+    void aMembersLaterCopyWithoutALabelIsNotPassedOverForAnOlderOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "early");
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.put("late", "kept");
+            group.stop("a");
+            TestGroup.copy(
+                    group.folder("a-backup").resolve("1"),
+                    Files.createDirectories(CopyFiles.aside(group, "a").resolve("5"))
+                            .resolve("1"));
+            loseTheRoster(group, "a", Cause.DAMAGE);
+
+            group.start("a");
+
+            group.assertStalls();
+            group.admin().recover(List.of(), false);
+            assertThat(group.get("late")).isEqualTo("kept");
         }
     }
 

@@ -59,6 +59,10 @@ public record CopySummary(
                 .filter(best -> copies.stream().filter(accepted.negate()).noneMatch(copy -> copy.knewMoreThan(best)));
     }
 
+    public static CopySummary unusable(GroupId group, Position acknowledged) {
+        return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0);
+    }
+
     public boolean hasHadLeader() {
         return last.index() > Position.SEED_INDEX;
     }

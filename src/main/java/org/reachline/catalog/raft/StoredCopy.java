@@ -32,8 +32,7 @@ public record StoredCopy(Table table, CopySummary summary) {
             stored.table.verifyFiles();
             return stored.summary;
         } catch (DamageException | ReadFailure _) {
-            Position acknowledged = copy.readWatermark().position();
-            return new CopySummary(group, CopySummary.Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0);
+            return CopySummary.unusable(group, copy.readWatermark().position());
         }
     }
 

@@ -31,6 +31,7 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.RetentionLimits;
 
 /** Two catalogs that went their own ways, of which one is merged into the other. */
@@ -107,6 +108,16 @@ class LeftoverImporterTest {
                     .hasValue("there");
             assertThat(catalog.jobs.endings().otherResult(job, 1)).isEmpty();
         }
+    }
+
+    @Test
+    @KnownIssue(because = "one id can show only one of two final results", failsWith = "what the leftover showed")
+    void aResultThatTheLeftoverShowedDoesNotChange() throws IOException {
+        JobRecord job = endInBoth();
+        catalog.merge(other.asLeftover());
+        assertThat(errorOf(catalog.jobs.endings().result(job)))
+                .as("what the leftover showed")
+                .isEqualTo("there");
     }
 
     @Test

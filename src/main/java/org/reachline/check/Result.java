@@ -146,8 +146,24 @@ public sealed interface Result {
         }
     }
 
-    /** A job that is queued or running. */
-    record Pending(String model, String job, Status status, Progress progress) implements Result {}
+    /**
+     * A job that is queued or running.
+     *
+     * @param error why a command could follow it no further
+     */
+    record Pending(
+            String model,
+            String job,
+            Status status,
+            Progress progress,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String error)
+            implements Result {
+        public Pending(String model, String job, Status status, Progress progress) {
+            this(model, job, status, progress, null);
+        }
+    }
 
     /**
      * A job that has ended with no verdict: it is invalid, refused, failed or cancelled.

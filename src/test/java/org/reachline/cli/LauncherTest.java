@@ -424,6 +424,32 @@ class LauncherTest {
                 .containsExactly("131071|131071");
     }
 
+    @Test
+    void theFilesOfAllModelsNeedNotFitIntoTheHeapAtOnce() throws Exception {
+        Path night = Files.createDirectory(folder.resolve("large night"));
+        Path net = Files.writeString(
+                night.resolve("0.pnml"),
+                "<pnml><net id='n'><place id='p'/>" + "<!-- layout -->".repeat(200_000) + "</net></pnml>");
+        for (int revision = 1; revision < 120; revision++) {
+            Files.createLink(night.resolve(revision + ".pnml"), net);
+        }
+
+        assertThat(launch(
+                                List.of(
+                                        "env",
+                                        "REACHLINE_JAVA_OPTIONS=-Xmx250m -XX:ActiveProcessorCount=2",
+                                        "./reachline"),
+                                "check",
+                                night,
+                                "--json",
+                                "--threads=1",
+                                "--memory=64m")
+                        .results())
+                .hasSize(120)
+                .extracting(Result::status)
+                .containsOnly(Status.COMPLETE);
+    }
+
     private static void kill(String name) throws Exception {
         JsonNode node = nodes().valueStream()
                 .filter(one -> one.get("name").asText().equals(name))

@@ -13,11 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
@@ -120,6 +122,30 @@ class TokensTest {
         }
         assertThat(run("status", ADA).expect(3).err()).contains("revoked");
         run("status", "--cluster=./again.json").expect(0);
+    }
+
+    @Test
+    void aCommandThatLosesTheClusterSaysNothingFalseOfItsJob() throws Exception {
+        Files.writeString(folder.resolve("endless.tnces"), Models.GROWS_BEHIND_TESTS_FOR_ZERO);
+        CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
+        run("token", "create", "ada", "-o", "./ada.json", OPERATOR).expect(0);
+        FutureTask<CommandRun> check =
+                new FutureTask<>(() -> run("check", "./endless.tnces", "--no-reuse", "--json", ADA));
+        Thread.ofPlatform().start(check);
+        while (!run("status", "--status=running", OPERATOR).out().contains("endless")) {
+            Thread.sleep(200);
+        }
+
+        run("token", "revoke", "ada", OPERATOR).expect(0);
+
+        // On a slow machine, the reply to the submission may already have been refused.
+        assertThat(check.get().expect(3).results())
+                .singleElement()
+                .matches(result ->
+                        result instanceof Result.Pending || result.job().isEmpty());
+        assertThat(check.get().out()).contains("revoked");
+        stop();
+        assertThat(run("submit", "./endless.tnces", OPERATOR).expect(3).err()).contains("its job is ");
     }
 
     private void assertOnlyServesJobs(ClusterFile cluster, String token) throws Exception {

@@ -71,8 +71,10 @@ final class PartClaims {
         // Kept graphs give paths only from one entry.
         addsUp = claims.size() == 1
                 && claims.getFirst() instanceof Claim.Count(StateFormula.Marking _, ClaimScope _)
-                && new KeepGroups(model, false)
-                        .possibleEntries(new BitSet()).values().stream().allMatch(entries -> entries.size() == 1);
+                && (countsNothing(claims.getFirst())
+                        || new KeepGroups(model, false)
+                                .possibleEntries(new BitSet()).values().stream()
+                                        .allMatch(entries -> entries.size() == 1));
     }
 
     private void exchangeAmong(List<TaskRegion> possible) {

@@ -10,6 +10,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
@@ -95,7 +96,8 @@ public final class JUnitReport {
                 Case only = Case.failure(found.configuration(), Endings.title(found), List.of(found), playback);
                 yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
             }
-            case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
+            case Result.Pending pending ->
+                withoutVerdict(result, Objects.requireNonNullElse(pending.error(), "no verdict yet"), playback);
             case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error(), playback);
         };
         RevisionComparison against = result.against();

@@ -45,11 +45,12 @@ public final class TextReport {
                 report.addCounterexamples(stopped);
             }
             case Result.Pending pending ->
-                report.lines.add("%s: %s, %s so far"
+                report.lines.add("%s: %s, %s so far%s"
                         .formatted(
                                 pending.model(),
                                 pending.status().word(),
-                                Wording.count(pending.progress().states(), "state")));
+                                Wording.count(pending.progress().states(), "state"),
+                                pending.error() == null ? "" : "; " + pending.error()));
             case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());
                 report.addCounterexamples(unanswered);

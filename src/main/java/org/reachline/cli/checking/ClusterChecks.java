@@ -7,12 +7,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.Completions;
 
 /** Checks on a cluster. Its jobs go on if this process ends first. */
 final class ClusterChecks implements Checks {
@@ -43,8 +48,11 @@ final class ClusterChecks implements Checks {
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()
-                .exceptionally(failure -> CommandFailures.asResult(
-                        model, job.exceptionally(_ -> "").join(), failure));
+                .exceptionally(failure -> resultOf(
+                        model,
+                        job.exceptionally(_ -> "").join(),
+                        ticket.progress().get(),
+                        failure));
         return new Ticket(
                 result,
                 ticket.progress(),
@@ -57,5 +65,20 @@ final class ClusterChecks implements Checks {
         submitter.close();
         watcher.close();
         client.close();
+    }
+
+    /** That this command has lost the cluster does not end a job, so it must not report a final status. */
+    static Result resultOf(String model, String job, Progress last, Throwable failure) {
+        Result.Unanswered lost = CommandFailures.asResult(model, job, failure);
+        Throwable cause = Completions.unwrap(failure);
+        return job.isEmpty() || !(cause instanceof UnavailableException || cause instanceof RefusedException)
+                ? lost
+                : new Result.Pending(
+                        model,
+                        job,
+                        last.equals(Progress.NONE) ? Status.QUEUED : Status.RUNNING,
+                        last,
+                        "%s; 'result %2$s' gets the job's result, and 'cancel %2$s' ends it"
+                                .formatted(lost.error(), job));
     }
 }

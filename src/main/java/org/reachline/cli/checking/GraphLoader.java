@@ -13,7 +13,6 @@ import org.reachline.check.Result;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.check.report.Wording;
 import org.reachline.model.Model;
-import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
@@ -33,8 +32,8 @@ public final class GraphLoader {
     /** Tries that have taken this long in all have outlasted an ordinary fault. */
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
-    /** A query takes the place of all properties, and this one costs nothing to judge. */
-    private static final String ANY_STATE = "0 == 0";
+    /** A query takes the place of all properties, and its job counts as no check. This one is put to no task, since no state can satisfy it. */
+    private static final String NO_STATE = "0 == 1";
 
     private final GraphVenue venue;
     private final CheckOptions options;
@@ -61,11 +60,7 @@ public final class GraphLoader {
                 return work.apply(manifest);
             } catch (LostPartException _) {
                 awaitNextTry(explorations, trying.elapsed());
-                explore(
-                        ModelReader.parse(sources).properties().isEmpty()
-                                ? sources.withAgainst(null)
-                                : sources.withQuery(ANY_STATE),
-                        result);
+                explore(sources.withQuery(NO_STATE), result);
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.cli.output;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Finding;
@@ -29,6 +32,7 @@ import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.model.Model;
+import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.ThreadPools;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -90,12 +94,8 @@ public final class Reporting {
         ExecutorService writers = ThreadPools.queueing(
                 "report-", Math.min(MOST_WRITERS, Runtime.getRuntime().availableProcessors()));
         try (OutputFile junitFile = junit == null ? null : new OutputFile(junit, OutputKind.JUNIT)) {
-            List<Ticket> tickets = work.get();
             Queue<CompletableFuture<Report>> reports = new ArrayDeque<>();
-            for (Ticket ticket : tickets) {
-                reports.add(ticket.result()
-                        .thenApplyAsync(result -> write(result, ticket, tickets.size() > 1), writers));
-            }
+            List<Ticket> tickets = writeWhenDone(work.get(), reports, writers);
             Multiset<Integer> exitCodes = HashMultiset.create();
             int exitCode = ExitCode.CLEAN;
             List<String> news = new ArrayList<>();
@@ -131,6 +131,27 @@ public final class Reporting {
         } finally {
             writers.shutdownNow();
         }
+    }
+
+    /** Returns tickets that show only the progress, so that a model's files are let go once its report is written. */
+    private List<Ticket> writeWhenDone(
+            List<Ticket> tickets, Queue<CompletableFuture<Report>> reports, ExecutorService writers) {
+        boolean several = tickets.size() > 1;
+        List<Ticket> shown = new ArrayList<>();
+        for (Ticket ticket : tickets) {
+            AtomicReference<Supplier<Progress>> progress = new AtomicReference<>(ticket.progress());
+            reports.add(ticket.result()
+                    .thenApplyAsync(
+                            result -> {
+                                progress.set(
+                                        Suppliers.ofInstance(ticket.progress().get()));
+                                return write(result, ticket, several);
+                            },
+                            writers));
+            shown.add(new Ticket(
+                    ticket.result(), () -> requireNonNull(progress.get()).get(), NO_MODEL));
+        }
+        return shown;
     }
 
     private record Report(Result result, String text, Optional<JUnitReport> suite) {}

@@ -104,6 +104,12 @@ final class JobUploads implements AutoCloseable {
         } catch (LostReplyException failure) {
             batch.forEach(job -> job.id()
                     .completeExceptionally(new LostJobException(job.spec().id(), failure)));
+        } catch (UnavailableException silence) {
+            // It may be only the reply that was lost.
+            batch.forEach(job -> job.id()
+                    .completeExceptionally(new UnavailableException(
+                            silence.getMessage() + "; if the model has arrived all the same, its job is "
+                                    + job.spec().id())));
         } catch (RuntimeException | Error failure) {
             batch.forEach(job -> job.id().completeExceptionally(failure));
         }

@@ -8,12 +8,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.check.Undecided;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -56,10 +56,10 @@ class GraphLoaderTest {
         }
     }
 
-    @Test
-    void aModelIsExploredForItsGraphWithoutItsProperties() throws IOException {
-        Sources sources =
-                Models.sources(ORDER.formatted(7) + "property slow : order.todo leads to order.done  fair order.make");
+    @ParameterizedTest
+    @ValueSource(strings = {"", "property slow : order.todo leads to order.done  fair order.make"})
+    void aModelIsExploredForItsGraphByAJobThatIsNoCheck(String properties) throws IOException {
+        Sources sources = Models.sources(ORDER.formatted(7) + properties);
         Venue venue = CommandLine.populateCommand(new Venue(), "--data=" + folder, "--threads=1", "--memory=128m");
         List<Result.Complete> results = new ArrayList<>();
         Function<Ticket, Result> await = ticket -> {
@@ -77,7 +77,8 @@ class GraphLoaderTest {
             assertThat(states).isEqualTo(8);
             assertThat(results.getLast().properties())
                     .extracting(PropertyResult::name)
-                    .doesNotContain("slow");
+                    .doesNotContain("slow", "fair_path_exists");
+            assertThat(results.getLast().undecidedNames()).contains(Undecided.OF_QUERY);
         }
     }
 }

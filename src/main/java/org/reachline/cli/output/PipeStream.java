@@ -53,7 +53,7 @@ final class PipeStream extends OutputStream {
         Future<T> result = thread.submit(call);
         while (true) {
             try {
-                return Uninterruptibles.getUninterruptibly(result, POLL);
+                return requireNonNull(Uninterruptibles.getUninterruptibly(result, POLL));
             } catch (TimeoutException _) {
                 Interruption.poll();
             } catch (ExecutionException failure) {

@@ -1,6 +1,7 @@
 package org.reachline.check.export.parquet;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
@@ -48,8 +49,9 @@ final class StepRows {
             for (PeekingIterator<EdgeAction> actions = Iterators.peekingIterator(byId.sorted());
                     actions.hasNext();
                     count++) {
-                EdgeAction action = actions.next();
-                requireOwnNumber(!actions.hasNext() || actions.peek().id() != action.id(), action);
+                EdgeAction action = requireNonNull(actions.next());
+                requireOwnNumber(
+                        !actions.hasNext() || requireNonNull(actions.peek()).id() != action.id(), action);
                 byLabel.add(action);
             }
             ParquetFile file = new ParquetFile(SCHEMA, graph, output);

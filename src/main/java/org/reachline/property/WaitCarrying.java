@@ -17,14 +17,15 @@ public final class WaitCarrying {
         return !change.kept().isEmpty()
                 && claim.scope().covers(change.source())
                 && claim.scope().covers(change.target())
-                && keepsAllRead(model, change, claim);
+                && keepsAllRead(model, change, claim.trigger(), claim.response());
     }
 
-    /** Whether a switch keeps each place that a claim reads in its source. */
-    public static boolean keepsAllRead(Model model, Switch change, Claim.LeadsTo claim) {
+    /** Whether a switch keeps each place that some formulas read in its source. */
+    public static boolean keepsAllRead(Model model, Switch change, StateFormula... formulas) {
         Set<Integer> lost = new HashSet<>();
-        addPlaces(claim.trigger(), model, change.source(), lost::add);
-        addPlaces(claim.response(), model, change.source(), lost::add);
+        for (StateFormula formula : formulas) {
+            addPlaces(formula, model, change.source(), lost::add);
+        }
         change.kept().forEach(kept -> lost.remove(kept.source()));
         return lost.isEmpty();
     }

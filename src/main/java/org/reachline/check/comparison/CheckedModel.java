@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.check.Result;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
@@ -23,6 +26,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.Definitions;
 import org.reachline.semantics.warning.Warning;
 
@@ -34,12 +38,16 @@ final class CheckedModel {
     private final Map<String, Integer> indexes = new LinkedHashMap<>();
     private final ListMultimap<Integer, Switch> switches = ArrayListMultimap.create();
     private final Map<Integer, NetDigests> digests = new HashMap<>();
+    private final ListMultimap<String, Assumption> assumptions;
+    private final Map<String, AssumedNet> assumed = new HashMap<>();
     private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
 
     CheckedModel(Sources sources, Result result) {
         parsed = ModelReader.parse(sources);
         text = ModelReader.definitions(sources);
         this.result = result;
+        assumptions = Multimaps.index(
+                parsed.assumptions(), line -> Objects.requireNonNullElse(line.configuration(), Obligation.EVERYWHERE));
         nets().forEach(net -> indexes.put(net.name(), indexes.size()));
         for (Switch change : model().switches()) {
             IntStream.of(change.source(), change.target()).distinct().forEach(end -> switches.put(end, change));
@@ -66,6 +74,16 @@ final class CheckedModel {
 
     NetDigests digests(int configuration) {
         return digests.computeIfAbsent(configuration, index -> new NetDigests(nets().get(index), index));
+    }
+
+    AssumedNet assumed(String configuration) {
+        return assumed.computeIfAbsent(
+                configuration,
+                name -> new AssumedNet(
+                        net(name),
+                        Stream.of(Obligation.EVERYWHERE, name)
+                                .flatMap(where -> assumptions.get(where).stream())
+                                .toList()));
     }
 
     ObligationSet obligations() {

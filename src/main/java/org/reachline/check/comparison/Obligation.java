@@ -33,7 +33,7 @@ record Obligation(
         OUTPUT_READ("output %3$s, which property %1$s reads, is changed or gone"),
         LIVE_STEPS("property %s is met by other transitions"),
         WAIT("a switch may end the wait of property %s sooner"),
-        WATCHED_WAIT("an urgent switch ends the wait of property %s"),
+        WATCH("an urgent switch leads away from property %s, and keeps what it watches,"),
         INVARIANT("invariant %s is %s"),
         REQUIRED_EVENT("required event %s is %s"),
         OF_MODULE("%s is %s"),
@@ -50,7 +50,7 @@ record Obligation(
         /** Whether {@code extends} passes it on. */
         boolean isInherited() {
             return switch (this) {
-                case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, WATCHED_WAIT, INVARIANT, REQUIRED_EVENT -> true;
+                case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, WATCH, INVARIANT, REQUIRED_EVENT -> true;
                 case SETTING, WAIT, OF_MODULE, DENIED, NOT_ALLOWED -> false;
             };
         }

@@ -17,11 +17,13 @@ import org.reachline.check.Finding;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.OutputReading;
+import org.reachline.property.WaitCarrying;
 import org.reachline.semantics.warning.PropertyPlaces;
 
 /** Lists what a model's own properties oblige it to. {@link NewAssumptions} sees to their fairness. Use once. */
@@ -39,10 +41,10 @@ final class PropertyObligations {
         }
     }
 
-    private record Wait(Bounds bounds, WaitRoutes routes) implements Extent {
+    private record Wait(Bounds bounds, Extent routes) implements Extent {
         @Override
         public boolean covers(Extent other) {
-            return other instanceof Wait old && bounds.covers(old.bounds) && routes.cutNoWaitOf(old.routes);
+            return other instanceof Wait old && bounds.covers(old.bounds) && routes.covers(old.routes);
         }
     }
 
@@ -70,7 +72,10 @@ final class PropertyObligations {
      * there may gain a meaning, as when a mode gets a further station.
      */
     private void addTopLevel(Property property, List<OutputReading> outputs) {
-        HashCode text = digest(property.spelling());
+        List<Boolean> stepSides = property.claim() instanceof Claim.LeadsTo leads
+                ? List.of(leads.trigger() instanceof StateFormula.Fires, leads.response() instanceof StateFormula.Fires)
+                : List.of();
+        HashCode text = digest(property.spelling() + stepSides);
         add(Kind.PROPERTY, property, text, Extent.WHOLE, Obligation.EVERYWHERE, List.of());
         PropertyPlaces places = new PropertyPlaces(side.model(), property);
         Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
@@ -106,6 +111,12 @@ final class PropertyObligations {
             LiveSteps steps = new LiveSteps(side, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
             add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
+            Escapes escapes = Escapes.from(
+                    side,
+                    index,
+                    property.claim().scope(),
+                    change -> WaitCarrying.keepsAllRead(side.model(), change, live.get()));
+            add(Kind.WATCH, property, digest(property.spelling()), escapes, where, steps.names());
             return;
         }
         NetDigests digests = side.digests(index);
@@ -115,15 +126,23 @@ final class PropertyObligations {
                 HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
                 add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
             }
-            case Claim.LeadsTo(StateFormula trigger, StateFormula response, long least, long limit, var _) -> {
+            case Claim.LeadsTo(
+                    StateFormula trigger,
+                    StateFormula response,
+                    long least,
+                    long limit,
+                    ClaimScope scope) -> {
                 HashCode meaning = digest("leads to", digests.of(trigger), digests.of(response));
                 Bounds bounds = new Bounds(least, limit);
                 add(Kind.PROPERTY, property, meaning, bounds, where, reads);
-                WaitRoutes ways = routesOf(property, index);
-                add(Kind.WAIT, property, meaning, new Wait(bounds, ways), where, reads);
-                if (!ways.leaveUnwatched(index)) {
-                    add(Kind.WATCHED_WAIT, property, meaning, bounds, where, reads);
-                }
+                add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
+                Escapes escapes = Escapes.from(
+                        side,
+                        index,
+                        scope,
+                        change -> WaitCarrying.keepsAllRead(side.model(), change, trigger, response)
+                                && WaitRoutes.mayMeetWait(side, change, (Claim.LeadsTo) property.claim()));
+                add(Kind.WATCH, property, meaning, new Wait(bounds, escapes), where, reads);
             }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());

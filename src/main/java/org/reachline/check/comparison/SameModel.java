@@ -92,6 +92,12 @@ final class SameModel {
                                 "lacks " + gap.lacked().kind()));
                 for (Configuration net : side.nets()) {
                     int index = side.indexOf(net.name());
+                    if (!assumptions.isEmpty()) {
+                        side.assumed(net.name())
+                                .lines
+                                .forEach((line, transition) ->
+                                        form.labelTransitions(index, line.keyword(), List.of(List.of(transition))));
+                    }
                     net.invariants().forEach(invariant -> form.label(index, "invariant", invariant.formula()));
                     form.label(
                             index,

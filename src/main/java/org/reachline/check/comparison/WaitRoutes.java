@@ -22,10 +22,9 @@ import org.reachline.property.WaitCarrying;
  * over or ends it. One that ends it hides a slow response only if the wait has to take it: it is urgent, or the way that
  * carried the wait has gone. Not thread-safe.
  */
-final class WaitRoutes {
+final class WaitRoutes implements Obligation.Extent {
     private final Set<Integer> configurations;
     private final Set<String> names = new HashSet<>();
-    private final Set<Integer> leftUnwatched = new HashSet<>();
     private final Set<HashCode> responses = new HashSet<>();
     private final SetMultimap<Ends, Route> carrying = HashMultimap.create();
     private final SetMultimap<Ends, Route> ending = HashMultimap.create();
@@ -56,47 +55,53 @@ final class WaitRoutes {
             names.add(name);
             responses.add(digests.of(claim.response()));
             for (Switch change : side.switchesAt(index)) {
-                if (change.source() != index) {
-                    continue;
-                }
-                Set<HashCode> guard = digests.conjuncts(change.guard());
-                boolean opensAfterResponse = claim.response() instanceof StateFormula.Marking(List<Formula> formulas)
-                        && guard.containsAll(digests.conjuncts(formulas.get(index)));
-                if (!opensAfterResponse) {
+                if (change.source() == index && mayMeetWait(side, change, claim)) {
                     Ends ends = new Ends(name, side.nets().get(change.target()).name());
-                    boolean carries = WaitCarrying.carries(side.model(), change, claim);
-                    (carries ? carrying : ending).put(ends, new Route(ends, guard, change.urgent()));
-                    if (!carries && change.urgent() && WaitCarrying.keepsAllRead(side.model(), change, claim)) {
-                        leftUnwatched.add(index);
-                    }
+                    (WaitCarrying.carries(side.model(), change, claim) ? carrying : ending)
+                            .put(ends, new Route(ends, digests.conjuncts(change.guard()), change.urgent()));
                 }
             }
         }
+    }
+
+    /** A switch whose guard includes the response opens only when nothing waits. */
+    static boolean mayMeetWait(CheckedModel side, Switch change, Claim.LeadsTo claim) {
+        NetDigests digests = side.digests(change.source());
+        return !(claim.response() instanceof StateFormula.Marking(List<Formula> formulas)
+                && digests.conjuncts(change.guard()).containsAll(digests.conjuncts(formulas.get(change.source()))));
     }
 
     Set<Integer> configurations() {
         return configurations;
     }
 
-    /** Whether an urgent switch from a configuration ends the wait, although all that waits goes on in its target. */
-    boolean leaveUnwatched(int configuration) {
-        return leftUnwatched.contains(configuration);
+    @Override
+    public boolean covers(Obligation.Extent other) {
+        return other instanceof WaitRoutes old
+                && answers.computeIfAbsent(old, _ -> {
+                    Stream<Route> newEndings = ending.values().stream().filter(route -> route.isNewBeside(old.ending));
+                    Set<String> diverted = divertedFrom(old);
+                    return diverted.isEmpty()
+                            ? newEndings.noneMatch(old::mustBeLeftBy)
+                            : newEndings.findAny().isEmpty()
+                                    && old.responses.containsAll(responses)
+                                    && ending.values().stream()
+                                            .noneMatch(route -> route.urgent && diverted.contains(route.ends.source));
+                });
     }
 
-    boolean cutNoWaitOf(WaitRoutes old) {
-        return answers.computeIfAbsent(old, _ -> {
-            Stream<Route> newEndings = ending.values().stream().filter(route -> route.isNewBeside(old.ending));
-            return keepTheWaysOf(old)
-                    ? newEndings.noneMatch(old::mustBeLeftBy)
-                    : newEndings.findAny().isEmpty() && old.responses.containsAll(responses);
-        });
-    }
-
-    /** Whether a wait can still go wherever it went, and need go nowhere else. */
-    private boolean keepTheWaysOf(WaitRoutes old) {
-        return old.carrying.values().stream()
-                        .allMatch(way -> carrying.get(way.ends).stream().anyMatch(way::isOpenOnlyWith))
-                && carrying.values().stream().noneMatch(way -> old.mustBeLeftBy(way) && way.isNewBeside(old.carrying));
+    /** Returns the configurations that a wait can reach once it has lost a way that carried it, or has had to take a new one. */
+    private Set<String> divertedFrom(WaitRoutes old) {
+        Stream<String> stranded = old.carrying.values().stream()
+                .filter(way -> carrying.get(way.ends).stream().noneMatch(way::isOpenOnlyWith))
+                .map(way -> way.ends.source);
+        Stream<String> forced = carrying.values().stream()
+                .filter(way -> old.mustBeLeftBy(way) && way.isNewBeside(old.carrying))
+                .map(way -> way.ends.target);
+        SetMultimap<String, String> targets = HashMultimap.create();
+        carrying.keySet().forEach(ends -> targets.put(ends.source, ends.target));
+        return ImmutableSet.copyOf(Traverser.<String>forGraph(targets::get)
+                .breadthFirst(Stream.concat(stranded, forced).toList()));
     }
 
     private boolean mustBeLeftBy(Route route) {

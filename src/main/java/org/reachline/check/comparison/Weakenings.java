@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -71,10 +70,7 @@ final class Weakenings {
                     new ObligationSet(Obligations.builtIn(revised.parsed.findingRules(), name)),
                     told);
         }
-        NewAssumptions.between(old, revised)
-                .forEach(added -> statements.put(
-                        added.line() + " is new",
-                        Objects.requireNonNullElse(added.configuration(), Obligation.EVERYWHERE)));
+        new NewAssumptions(old, revised).forEach(statements::put);
     }
 
     private void compare(List<Obligation> before, ObligationSet after, Set<String> told) {

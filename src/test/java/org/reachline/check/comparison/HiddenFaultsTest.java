@@ -21,7 +21,7 @@ final class HiddenFaultsTest {
 
     /** A comment marks where something may be put in. */
     private static final String CELL = """
-            constant limit = %d
+            constant limit = LIMIT
             module Feeder { input condition ready  output event fed = feed  place loaded = 1
               transition feed : loaded[1, inf] -> loaded when ready }
             module Press(most) { input event load  input condition muted, armed, shaken
@@ -31,7 +31,7 @@ final class HiddenFaultsTest {
               place idle = 1, closing, busy, stuck, room = 2, chips, ghost, pin = 1, loose
               transition start : idle -> closing on load
               transition close : closing[1, 1] -> busy
-              transition finish : busy[1, %d] -> idle
+              transition finish : busy[1, STROKE] -> idle
               transition shed : room -> chips on finish
               transition shear : pin -> loose when shaken
               #press
@@ -44,7 +44,7 @@ final class HiddenFaultsTest {
             configuration B extends A {
               #heir
             }
-            %s
+            SWITCHES
             initial A
             #top
             """;
@@ -157,8 +157,9 @@ final class HiddenFaultsTest {
     /** The variant chooses where the claim stands, and the switches. */
     private static String cell(String claim, int variant, SplittableRandom random) {
         int stroke = random.nextInt(1, 4);
-        String text = CELL.formatted(
-                stroke + random.nextInt(1, 4), stroke, SWITCHES.get((variant / 3 + variant) % SWITCHES.size()));
+        String text = CELL.replace("LIMIT", Integer.toString(stroke + random.nextInt(1, 4)))
+                .replace("STROKE", Integer.toString(stroke))
+                .replace("SWITCHES", SWITCHES.get((variant / 3 + variant) % SWITCHES.size()));
         if (claim.startsWith("deny")) {
             return text.replaceFirst("transition shear.*", "") + claim;
         }

@@ -32,6 +32,9 @@ final class ObligationsTest {
             initial A
             """;
 
+    private static final String UNWATCHED =
+            "an urgent switch leads away from property %s, and keeps what it watches, in %s";
+
     private RevisionGate gate;
 
     @BeforeEach
@@ -135,7 +138,11 @@ final class ObligationsTest {
                 """;
 
         expect(LINE, revised, null);
-        expect(LINE, revised + "keep press", "an urgent switch ends the wait of property quick in B");
+        expect(LINE, revised + "keep press", UNWATCHED.formatted("quick", "B"));
+        expect(LINE, revised.replace("B -> C", "B -> Via") + """
+                keep press  urgent switch onward : Via -> C keep press
+                configuration Via { instance press : Press(9)  property quick : press.busy leads to press.idle within 5 }
+                """, UNWATCHED.formatted("quick", "B"));
     }
 
     @ParameterizedTest
@@ -148,6 +155,84 @@ final class ObligationsTest {
         String old = LINE + "configuration B extends A { }  switch go : A -> B  switch back : B -> A";
 
         expect(old, old.replace("initial A", settings), "the setting '" + lost + "' is changed");
+    }
+
+    @Test
+    void aJamMayNotBeHandedToAModeWithoutItsLive() {
+        String text = PRESS + """
+                module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
+                configuration A { instance press : Press(3)  instance lamp : Lamp  property works : live press }  initial A
+                """;
+        String limp =
+                "configuration B { instance press : Press(3)  instance lamp : Lamp }  urgent switch go : A -> B when press.stuck keep all";
+
+        expect(
+                text.formatted(""),
+                text.formatted("place stuck  anytime transition jam : busy -> stuck") + limp,
+                UNWATCHED.formatted("works", "A"));
+    }
+
+    @Test
+    void aWaitMayNotBeCarriedToAnOldSwitchThatEndsIt() {
+        String old = LINE
+                + "configuration B extends A { }  switch trip : A -> B when press.busy keep press  urgent switch restart : B -> A";
+
+        expect(
+                old,
+                old.replace("switch trip", "urgent switch trip").replace("Press(3)", "Press(9)"),
+                "a switch may end the wait of property quick sooner in A and B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, ''", "second, instance second : Alarm"})
+    void aRareAlarmMayNotBeWiredToARetry(String alarm, String added) {
+        String text = PRESS + """
+                module Alarm { input condition cause  place armed = 1  transition ring : armed[1, inf] -> armed when cause  rare ring }
+                configuration A { instance press : Press(1)  instance first : Alarm  property ends : press.busy leads to press.idle  %s }
+                """;
+        String retry =
+                "place missed  output condition miss = missed  transition slip : busy[1, 1] -> missed  transition again : missed[2, 2] -> busy";
+
+        expect(
+                text.formatted("", ""),
+                text.formatted(retry, added + " connect press.miss -> " + alarm + ".cause"),
+                "rare " + alarm + ".ring may rule out paths of further instances in A");
+    }
+
+    @Test
+    void aRareLineThatMovesIsNewThoughNoPropertyHeedsIt() {
+        String text = PRESS.formatted(
+                        "anytime transition flicker : idle[1, 1] -> idle  anytime transition slip : busy[1, 1] -> busy")
+                + "configuration A { instance press : Press(3) } rare press.";
+
+        expect(text + "flicker", text + "slip", "rare press.slip is new");
+    }
+
+    @Test
+    void aNameInATopLevelPropertyKeepsItsKindAndItsDefinition() {
+        String line = PRESS.formatted("")
+                + "configuration A { instance press : Press(3) } property quick : press.start leads to ";
+        String byPlace = line + "press.idle";
+        String quoted = line + "\"press.working\"";
+
+        expect(byPlace, byPlace.replace(" idle", " ready").replace("finish", "idle"), "property quick is changed");
+        expect(
+                quoted,
+                quoted.replace("= busy", "= busy or idle"),
+                "output press.working, which property quick reads, is changed or gone in A");
+    }
+
+    @Test
+    void parenthesesAroundAPlaceMeanNothing() {
+        String old = PRESS.formatted("property own : start leads to (idle)")
+                + "configuration A { instance press : Press(3) } property whole : press.start leads to (press.idle)";
+
+        expect(
+                old,
+                old.replace("(idle)", "idle")
+                        .replace("(press.idle)", "press.idle")
+                        .replace("(3)", "(2)"),
+                null);
     }
 
     @Test

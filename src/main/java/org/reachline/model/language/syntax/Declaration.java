@@ -1,6 +1,8 @@
 package org.reachline.model.language.syntax;
 
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,20 @@ public sealed interface Declaration {
             @Nullable Operand least,
             @Nullable Operand limit)
             implements Declaration {
+        /** Drops the parentheses around a side that is a path, unless a test takes that path for a step. */
+        public Property withoutIdleBrackets(Predicate<Reference> isStep) {
+            UnaryOperator<PropertyExpression> plain =
+                    side -> side instanceof PropertyExpression.Bracketed(PropertyExpression.Atom path)
+                                    && !isStep.test(path.lonePath().orElseThrow())
+                            ? path
+                            : side;
+            return response != null
+                            && (formula instanceof PropertyExpression.Bracketed
+                                    || response instanceof PropertyExpression.Bracketed)
+                    ? new Property(name, plain.apply(formula), plain.apply(response), least, limit)
+                    : this;
+        }
+
         /** Returns the paths that its formulas name, and the parameters and constants among their terms. */
         public Stream<Operand> operands() {
             return Stream.concat(formula.operands(), Stream.ofNullable(response).flatMap(PropertyExpression::operands));

@@ -14,6 +14,14 @@ public record Assumption(String line, @Nullable String configuration) {
         return line.substring(0, line.indexOf(' '));
     }
 
+    public boolean isWaiver() {
+        return keyword().equals("allow");
+    }
+
+    public boolean isRare() {
+        return keyword().equals("rare");
+    }
+
     public String path() {
         return line.substring(line.indexOf(' ') + 1);
     }

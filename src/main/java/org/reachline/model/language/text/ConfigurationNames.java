@@ -108,7 +108,7 @@ final class ConfigurationNames {
     }
 
     /** A path in double quotes comes as one name. */
-    private static Reference unquoted(Reference path) {
+    static Reference unquoted(Reference path) {
         return path.isLocal()
                 ? new Reference(Splitter.on('.')
                         .splitToStream(path.text())

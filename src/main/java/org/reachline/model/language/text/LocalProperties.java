@@ -24,8 +24,6 @@ import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Name;
-import org.reachline.model.language.syntax.PropertyExpression;
-import org.reachline.model.language.syntax.PropertyExpression.Bracketed;
 import org.reachline.model.language.syntax.Reference;
 
 /**
@@ -53,26 +51,10 @@ final class LocalProperties {
     private record Site(InstanceScope scope, Declaration.Property declared) {
         /** Drops parentheses that mean nothing here, so that they do not part a family. */
         static Site of(InstanceScope scope, Declaration.Property declared) {
-            PropertyExpression response = declared.response();
-            if (response == null || !(response instanceof Bracketed || declared.formula() instanceof Bracketed)) {
-                return new Site(scope, declared);
-            }
             return new Site(
                     scope,
-                    new Declaration.Property(
-                            declared.name(),
-                            plain(scope, declared.formula()),
-                            plain(scope, response),
-                            declared.least(),
-                            declared.limit()));
-        }
-
-        private static PropertyExpression plain(InstanceScope scope, PropertyExpression side) {
-            if (!(side instanceof Bracketed(PropertyExpression.Atom name))) {
-                return side;
-            }
-            Reference path = name.lonePath().orElseThrow();
-            return scope.owner(path).orElseThrow().block.hasStep(path.last()) ? side : name;
+                    declared.withoutIdleBrackets(
+                            path -> scope.owner(path).orElseThrow().block.hasStep(path.last())));
         }
 
         String name() {

@@ -134,7 +134,7 @@ public final class ModelBuilder {
             for (Reference path : Iterables.filter(property.operands().toList(), Reference.class)) {
                 for (int index = 0; index < wirings.size(); index++) {
                     wirings.get(index)
-                            .reading(property.name().text(), index, path)
+                            .reading(property.name().text(), index, ConfigurationNames.unquoted(path))
                             .ifPresent(readings::add);
                 }
             }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
@@ -105,7 +106,10 @@ final class ModuleSite {
             Stream<HashCode> read = property.declared().formula() instanceof PropertyExpression.Live(Reference path)
                     ? withLiveSteps ? transitionsInside(path) : Stream.empty()
                     : outputsBehind(property.declared().operands());
-            demands.add(demand("property ", property, read));
+            demands.add(demand(
+                    "property ",
+                    new Member.LocalProperty(property.declared().withoutIdleBrackets(this::isStep)),
+                    Stream.concat(read, stepSides(property.declared()))));
         }
         for (Member.Input input : block.inputs.values()) {
             if (input.required()) {
@@ -135,6 +139,18 @@ final class ModuleSite {
         });
         return Streams.stream(Traverser.forGraph(Link::behind).breadthFirst(named))
                 .map(link -> link.site.digest(link.site.text.of(link.member).toString()));
+    }
+
+    private Stream<HashCode> stepSides(Declaration.Property property) {
+        return Stream.ofNullable(property.response())
+                .flatMap(response -> Stream.of(property.formula(), response))
+                .flatMap(side -> side.lonePath().stream())
+                .filter(this::isStep)
+                .map(path -> digest("step " + path.text()));
+    }
+
+    private boolean isStep(Reference path) {
+        return ownerOf(path).filter(owner -> owner.block.hasStep(path.last())).isPresent();
     }
 
     private Stream<HashCode> transitionsInside(Reference path) {

@@ -75,7 +75,9 @@ public final class PropertyResolver implements PropertyNames {
 
     Property resolve(Declaration.Property declared, ClaimScope fairness) {
         Claim claim = sides(declared).claim(declared, number -> Constants.evaluate(number, this::constant), fairness);
-        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(declared));
+        Declaration.Property plain = declared.withoutIdleBrackets(
+                path -> meanings.stream().anyMatch(own -> own.kindOf(path, true) == Kind.STEP));
+        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(plain));
     }
 
     /** Throws {@link ModelException} if the name is that of a built-in property or a kind of warning. */

@@ -60,6 +60,7 @@ final class Checkpoints {
     private @Nullable Saved basis;
 
     private @Nullable Draft draft;
+    private boolean announced;
     private boolean committing;
     private int lastNumber;
 
@@ -109,18 +110,26 @@ final class Checkpoints {
         write(id, id.manifestBy(new CheckpointId(session.attempt(), ++lastNumber)), mended, targets);
     }
 
-    /** Whether a checkpoint is begun, and neither committed nor given up. */
+    /** Whether a checkpoint is announced or begun, and neither committed nor given up. */
     boolean busy() {
-        return draft != null || committing;
+        return announced || draft != null || committing;
+    }
+
+    /** Keeps all others out while the owners are brought to the cut at which a checkpoint will {@link #begin}. */
+    void announce() {
+        checkState(!busy(), "a checkpoint is under way");
+        announced = true;
     }
 
     /** The workers that were to save a checkpoint are gone. */
     void abandonDraft() {
+        announced = false;
         draft = null;
     }
 
     /** Begins a checkpoint of some owners' files, and returns their order. The manifest has all else. */
     WaveOrder.Save begin(Manifest manifest, List<SearchParty> owners) {
+        announced = false;
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
         draft = new Draft(id, manifest, owners, new ArrayList<>(), new ArrayList<>());

@@ -369,6 +369,7 @@ final class SearchController {
     }
 
     private void save() {
+        parts.checkpoints().announce();
         boolean handingOver = parts.handle().suspending();
         long askedNanos = session.nanoTime();
         poller.settle(_ -> {

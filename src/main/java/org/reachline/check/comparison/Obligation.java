@@ -32,6 +32,7 @@ record Obligation(
         PLACE_READ("property %s no longer reads %3$s"),
         OUTPUT_READ("output %3$s, which property %1$s reads, is changed or gone"),
         LIVE_STEPS("property %s is met by other transitions"),
+        LIVE_ANYWHERE("property %s is met by other transitions in a further configuration"),
         WAIT("a switch may end the wait of property %s sooner"),
         WATCH("an urgent switch leads away from property %s, and keeps what it watches,"),
         INVARIANT("invariant %s is %s"),
@@ -51,7 +52,7 @@ record Obligation(
         boolean isInherited() {
             return switch (this) {
                 case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, WATCH, INVARIANT, REQUIRED_EVENT -> true;
-                case SETTING, WAIT, OF_MODULE, DENIED, NOT_ALLOWED -> false;
+                case SETTING, LIVE_ANYWHERE, WAIT, OF_MODULE, DENIED, NOT_ALLOWED -> false;
             };
         }
     }

@@ -5,6 +5,7 @@ import static org.reachline.check.comparison.NetDigests.digest;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,15 @@ final class PropertyObligations {
         }
     }
 
+    /** A top-level {@code live} is content with any configuration, so each must have steps like those of some old one. */
+    private record LiveAnywhere(List<LiveSteps> sites) implements Extent {
+        @Override
+        public boolean covers(Extent other) {
+            return other instanceof LiveAnywhere old
+                    && sites.stream().allMatch(site -> old.sites.stream().anyMatch(site::covers));
+        }
+    }
+
     PropertyObligations(CheckedModel side) {
         this.side = side;
     }
@@ -79,6 +89,7 @@ final class PropertyObligations {
         add(Kind.PROPERTY, property, text, Extent.WHOLE, Obligation.EVERYWHERE, List.of());
         PropertyPlaces places = new PropertyPlaces(side.model(), property);
         Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
+        List<LiveSteps> sites = new ArrayList<>();
         for (int index = 0; index < side.nets().size(); index++) {
             String where = side.nets().get(index).name();
             for (String path : places.in(index)) {
@@ -87,7 +98,11 @@ final class PropertyObligations {
             if (live.isPresent() && !live.get().transitions().get(index).isEmpty()) {
                 LiveSteps steps = new LiveSteps(side, index, live.get(), true);
                 add(Kind.LIVE_STEPS, property, text, steps, where, steps.names());
+                sites.add(steps);
             }
+        }
+        if (!sites.isEmpty()) {
+            add(Kind.LIVE_ANYWHERE, property, text, new LiveAnywhere(sites), Obligation.EVERYWHERE, List.of());
         }
         for (OutputReading output : outputs) {
             NetDigests digests = side.digests(output.configuration());

@@ -236,6 +236,21 @@ final class ObligationsTest {
     }
 
     @Test
+    void anotherModeMayGainALiveInstanceButNoLampOfItsName() {
+        String text = PRESS.formatted("") + """
+                module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
+                configuration A { instance m : Press(3) }  configuration B { instance lamp : Lamp  %s }
+                switch go : A -> B  switch back : B -> A  initial A  property works : live m
+                """;
+
+        expect(text.formatted(""), text.formatted("instance m : Press(2)"), null);
+        expect(
+                text.formatted(""),
+                text.formatted("instance m : Lamp"),
+                "property works is met by other transitions in a further configuration");
+    }
+
+    @Test
     void aNewWayIntoAKnownDeadlockChangesItsLine() {
         String old = LINE
                 + "module Brake { place held = 1 } configuration Halt { instance brake : Brake } switch trip : A -> Halt when press.idle ";

@@ -27,7 +27,7 @@ final class GoalWatch {
         this.graph = graph;
         this.states = states;
         markingGoals = new MarkingGoals(graph.codec(), _ -> true);
-        standstills = new StandstillFinder(graph);
+        standstills = new StandstillFinder(graph).rationed();
         deadlocked = new boolean[graph.codec().nets().size()];
         standing = new boolean[deadlocked.length];
     }

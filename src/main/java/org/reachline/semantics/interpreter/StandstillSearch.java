@@ -1,15 +1,17 @@
 package org.reachline.semantics.interpreter;
 
+import static org.reachline.semantics.interpreter.KnownMovement.bytesOf;
+
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -26,17 +28,20 @@ import org.reachline.platform.failure.NoVerdictException;
  */
 public final class StandstillSearch {
     private static final long WORK_OF_A_SEARCH = 200_000_000;
-    private static final long REMEMBERED_BYTES = 4 << 20;
+
+    /** If the questions about all states visit more than this many each, a search backwards through sets is quicker. */
+    private static final int STATES_OF_A_QUESTION = 32;
     /** A state that a search holds costs this much work for each byte, which limits its memory. */
     private static final int WORK_OF_A_BYTE = 4;
 
     private final Model model;
     private final Interpreter interpreter;
-    private final Map<State, Boolean> known = new HashMap<>();
-    /** For a state that is known to lead to movement, the next on its path unless it is the last. */
-    private final Map<State, State> onward = new HashMap<>();
+    private final KnownMovement known = new KnownMovement();
 
-    private long knownBytes;
+    /** The bytes of the states that searches may still expand, if they are {@link #rationed}. */
+    private long allowanceBytes = 2 * WORK_OF_A_SEARCH / WORK_OF_A_BYTE;
+
+    private boolean rationed;
     private long workOfASearch = WORK_OF_A_SEARCH;
 
     public StandstillSearch(Model model, Interpreter interpreter) {
@@ -55,6 +60,12 @@ public final class StandstillSearch {
                 "too many states have only switches and anytime steps to judge no_standstill");
     }
 
+    /** Keeps the work of all searches together in proportion to the number of questions. It is for a caller that has another way to the answer. */
+    public StandstillSearch rationed() {
+        rationed = true;
+        return this;
+    }
+
     /** Lets no later search cost more than this much of a {@link SearchBudget}. */
     public void limitWork(long work) {
         workOfASearch = Math.min(WORK_OF_A_SEARCH, work);
@@ -67,12 +78,9 @@ public final class StandstillSearch {
 
     /** Whether some path from a state fires a transition that falls due. */
     public boolean canMove(State state) {
-        if (knownBytes > REMEMBERED_BYTES) {
-            known.clear();
-            onward.clear();
-            knownBytes = 0;
-        }
-        Boolean answer = known.get(state);
+        known.makeRoom();
+        allowanceBytes += STATES_OF_A_QUESTION * bytesOf(state);
+        Boolean answer = known.canMove(state);
         if (answer != null) {
             return answer;
         }
@@ -85,10 +93,10 @@ public final class StandstillSearch {
 
     /**
      * Returns the states of a path to one that moves by itself, or that has an open switch to movement outside the model.
-     * {@link #canMove} has just found that the state can.
+     * {@link #canMove} has just found that the state can. Returns nothing for a long path, or one with {@code limit} states or more.
      */
-    public Stream<State> pathToMovement(State state) {
-        return Stream.iterate(state, Objects::nonNull, onward::get);
+    public Optional<List<State>> pathToMovement(State state, long limit) {
+        return known.shortPath(state, (int) Math.min(limit, KnownMovement.LONG_PATH));
     }
 
     /** Settles most standstills without looking at any wait, however long the timers are. False if it cannot tell. */
@@ -118,7 +126,7 @@ public final class StandstillSearch {
                 }
             }
         }
-        seen.forEach(prospect -> remember(prospect.state(), false));
+        seen.forEach(prospect -> known.addStuck(prospect.state()));
         return true;
     }
 
@@ -130,49 +138,39 @@ public final class StandstillSearch {
         Queue<State> pending = new ArrayDeque<>(List.of(start));
         while (!pending.isEmpty()) {
             State state = pending.remove();
+            allowanceBytes -= bytesOf(state);
+            if (rationed && allowanceBytes < 0) {
+                throw undecided();
+            }
+            List<State> beyond = new ArrayList<>();
             boolean found = interpreter.within(budget).anyEdge(state, edge -> {
                 if (edge.leadsOutside()) {
                     return leadsToMovement(edge.move());
                 }
-                Boolean answer = known.get(edge.target());
+                Boolean answer = known.canMove(edge.target());
                 if (answer == null && !parents.containsKey(edge.target())) {
                     budget.spend(WORK_OF_A_BYTE * bytesOf(edge.target()));
                     parents.put(edge.target(), state);
                     pending.add(edge.target());
                     answer = interpreter.movesByItself(edge.target());
                 }
-                if (answer == null || !answer) {
-                    return false;
-                }
-                onward.put(state, edge.target());
-                knownBytes += bytesOf(edge.target());
-                return true;
+                return answer != null && answer && beyond.add(edge.target());
             });
             if (found) {
+                State next = beyond.isEmpty() ? null : beyond.getFirst();
                 for (State onPath = state; onPath != null; onPath = parents.get(onPath)) {
-                    remember(onPath, true);
-                    if (parents.get(onPath) != null) {
-                        onward.put(parents.get(onPath), onPath);
-                    }
+                    known.addMoving(onPath, next);
+                    next = onPath;
                 }
                 return true;
             }
         }
-        parents.keySet().forEach(state -> remember(state, false));
+        parents.keySet().forEach(known::addStuck);
         return false;
     }
 
     private boolean leadsToMovement(Move move) {
         return move instanceof Move.Reconfigure change
                 && model.switches().get(change.switchIndex()).leadsToMovement();
-    }
-
-    private void remember(State state, boolean canMove) {
-        known.put(state, canMove);
-        knownBytes += bytesOf(state);
-    }
-
-    private static long bytesOf(State state) {
-        return State.heapBytes(state.marking().length);
     }
 }

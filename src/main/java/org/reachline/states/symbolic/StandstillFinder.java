@@ -17,7 +17,6 @@ import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.clocks.Interval;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
@@ -27,7 +26,6 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
  */
 public final class StandstillFinder {
     private static final int MOST_TRIES_IN_A_SET = 200_000;
-    private static final int LONGEST_PATH_TO_WIDEN = 256;
 
     private final SetGraph graph;
     private final MarkingCodec codec;
@@ -48,6 +46,12 @@ public final class StandstillFinder {
         pathBounds = new PathBounds(nets, interpreter);
         next = graph.newSources(1);
         moves = graph.newMoves();
+    }
+
+    /** See {@link StandstillSearch#rationed}. */
+    public StandstillFinder rationed() {
+        var _ = search.rationed();
+        return this;
     }
 
     /** A quick test that holds if a source has a state for which {@link #find} has work to do. */
@@ -126,14 +130,10 @@ public final class StandstillFinder {
 
     /** Returns a part of a set that holds one of its states, which was just found to move again, and no standstill. */
     private int movingLike(State state, int set) {
-        long worthwhile =
-                Math.min(LONGEST_PATH_TO_WIDEN, graph.sets().diagrams().size(set));
-        List<State> path = search.pathToMovement(state).limit(worthwhile).toList();
-        if (path.size() == worthwhile) {
-            return graph.only(set, state);
-        }
-        Interval[] bounds = pathBounds.of(path);
-        return graph.within(set, state, place -> bounds[place]);
+        return search.pathToMovement(state, graph.sets().diagrams().size(set))
+                .map(pathBounds::of)
+                .map(bounds -> graph.within(set, state, place -> bounds[place]))
+                .orElseGet(() -> graph.only(set, state));
     }
 
     private boolean isUrgent(StateSets from, int source) {

@@ -61,7 +61,7 @@ class PathBoundsTest {
         for (State state : someStates(interpreter, nets.declared(task.entries().getFirst()))) {
             if (search.canMove(state)) {
                 Interval[] bounds = new PathBounds(nets, interpreter)
-                        .of(search.pathToMovement(state).toList());
+                        .of(search.pathToMovement(state, Long.MAX_VALUE).orElseThrow());
                 for (int place = 0; place < bounds.length; place++) {
                     assertThat(bounds[place].contains(state.clocks()[place])).isTrue();
                 }

@@ -22,7 +22,7 @@ final class BlockExpander implements StateExpander {
         words = packing.words();
         expanders = new ConfigurationExpander[kernels.size()];
         StandstillSearch standstills =
-                new StandstillSearch(packing.nets().task().model());
+                new StandstillSearch(packing.nets().task().model()).rationed();
         Arrays.setAll(
                 expanders,
                 index -> new ConfigurationExpander(

@@ -400,10 +400,16 @@ public final class Coordinator extends Actor {
             return;
         }
         failure.sightings().forEach(ledger::add);
+        session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
         if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
                 && failure.sender() != SearchParty.COORDINATOR
                 && findsMoreMemory()) {
             restartWith(() -> recovery.findNewest(this::startFrom));
+            return;
+        }
+        Optional<byte[]> other = afterCount == null ? spill.takeLastResort(limit.reason()) : Optional.empty();
+        if (other.isPresent()) {
+            restartWith(() -> startFrom(ledger.newStart(other.orElseThrow())));
             return;
         }
         searching = false;

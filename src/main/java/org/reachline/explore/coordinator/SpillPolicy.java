@@ -1,6 +1,7 @@
 package org.reachline.explore.coordinator;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
@@ -9,6 +10,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * Takes a search that lacks memory to disk if its scheduler allows that, and decides how a group divides its spilled states. Used by the
@@ -35,6 +37,8 @@ final class SpillPolicy {
     private boolean spilling;
     private int fineness = 1;
     private long statesAtDivision;
+    private Optional<byte[]> lastResort = Optional.empty();
+    private boolean resorted;
 
     SpillPolicy(SearchSession session, BooleanSupplier allowed) {
         this.session = session;
@@ -67,6 +71,23 @@ final class SpillPolicy {
         fineness *= spilling ? FINER : 1;
         spilling = true;
         return true;
+    }
+
+    /** Notes an encoding that the search has left of its own accord. */
+    void fallBackOn(byte[] encoding) {
+        lastResort = Optional.of(encoding);
+    }
+
+    /** Returns that encoding, once, if the disk has not mended a lack of room. The search then starts again in memory. */
+    Optional<byte[]> takeLastResort(NoVerdictException.Reason reason) {
+        boolean lacksRoom =
+                reason == NoVerdictException.Reason.OUT_OF_MEMORY || reason == NoVerdictException.Reason.OVER_BUDGET;
+        if (!spilling || !lacksRoom || resorted || lastResort.isEmpty()) {
+            return Optional.empty();
+        }
+        resorted = true;
+        spilling = false;
+        return lastResort;
     }
 
     /** Whether nothing is left that would give the searches backwards more room. */

@@ -107,7 +107,7 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Optional<EncodingTrial> trial(byte[] encoding, MemoryPool pool) {
         SetEncoding present = SetEncoding.of(encoding);
-        if (present.ofWords()) {
+        if (present.ofWords() || present.turns() == SetEncoding.MOST_TURNS) {
             return Optional.empty();
         }
         return Optional.of(new WordTrial(
@@ -117,8 +117,15 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Optional<byte[]> leanerThan(byte[] encoding) {
         return Optional.of(SetEncoding.of(encoding))
-                .filter(present -> present.ofWords() && present.turns() < SetEncoding.MOST_TURNS)
+                .filter(present -> present.ofWords() && present.turns() < SetEncoding.WORDS_ON_DISK)
                 .map(SetEncoding::turned);
+    }
+
+    @Override
+    public Optional<byte[]> lastResort(byte[] encoding) {
+        return Optional.of(SetEncoding.of(encoding))
+                .filter(SetEncoding::ofWords)
+                .map(words -> new SetEncoding(words.generosity(), null, SetEncoding.MOST_TURNS).toBytes());
     }
 
     @Override

@@ -13,7 +13,10 @@ import org.reachline.platform.store.Cbor;
  */
 record SetEncoding(int generosity, @Nullable Seeding seeding, int turns) {
     /** A search may turn to words, back to sets if those fill the memory, and once more to words, which then go to disk. */
-    static final int MOST_TURNS = 3;
+    static final int WORDS_ON_DISK = 3;
+
+    /** If the disk does not help them either, it keeps to sets. */
+    static final int MOST_TURNS = 4;
 
     static SetEncoding of(byte[] bytes) {
         return bytes.length == 0 || bytes[0] == 0

@@ -75,6 +75,11 @@ public interface StateSpace {
         return Optional.empty();
     }
 
+    /** Returns the encoding to which a search keeps for good if the disk has not helped under this one. */
+    default Optional<byte[]> lastResort(byte[] encoding) {
+        return Optional.empty();
+    }
+
     /** Returns the space that tells how to spread a search under an encoding: over how many owners or threads, by which division, and whether in rounds. */
     default StateSpace under(byte[] encoding) {
         return this;

@@ -117,6 +117,11 @@ record SmallSpace(
     }
 
     @Override
+    public Optional<byte[]> lastResort(byte[] encoding) {
+        return real.lastResort(encoding);
+    }
+
+    @Override
     public StateSpace under(byte[] encoding) {
         StateSpace other = real.under(encoding);
         // Words count about ten times as much pending work for a marking.

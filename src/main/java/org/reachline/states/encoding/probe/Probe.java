@@ -8,21 +8,26 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.reachline.model.State;
 import org.reachline.semantics.step.Nets;
 import org.reachline.semantics.step.SuccessorLister;
 
 /**
- * Visits some reachable states and notes the most tokens seen in each place. Work is counted in places copied, so the
+ * Visits some reachable states and notes the most tokens seen in each place. Work is counted in places copied and tests read, so the
  * results are the same on every machine. One thread uses it at a time.
  */
 public final class Probe {
     /** What making one successor costs, beside copying its places. */
     private static final int EDGE_WORK = 16;
+
+    /** A guard is mostly decided by its first tests, so this many count as one place. */
+    private static final int TESTS_PER_WORK = 4;
 
     private static final int MAX_EDGES_IN_WALK = 1024;
 
@@ -40,6 +45,9 @@ public final class Probe {
     private final SuccessorLister successors;
     private final int[][] maxima;
 
+    /** For each configuration, the numbers of tests in the guards of its transitions and switches. */
+    private final LongSummaryStatistics[] guards;
+
     /** For each configuration, the last state that set a new maximum. */
     private final Map<Integer, State> peaks = new HashMap<>();
 
@@ -48,8 +56,26 @@ public final class Probe {
     public Probe(Nets nets) {
         this.nets = nets;
         successors = new SuccessorLister(nets);
+        guards = new LongSummaryStatistics[nets.size()];
+        Arrays.setAll(guards, this::measureGuards);
         maxima = new int[nets.size()][];
         Arrays.setAll(maxima, configuration -> nets.declared(configuration).marking());
+    }
+
+    private LongSummaryStatistics measureGuards(int configuration) {
+        return LongStream.concat(
+                        nets.get(configuration).configuration().transitions().stream()
+                                .mapToLong(transition -> transition.tests().count()),
+                        nets.switchesFrom(configuration).stream()
+                                .mapToLong(index -> nets.switchAt(index)
+                                        .guard()
+                                        .comparisons()
+                                        .mapToLong(test -> Math.max(
+                                                1,
+                                                test.left().places().size()
+                                                        + test.right().places().size()))
+                                        .sum()))
+                .summaryStatistics();
     }
 
     /** Returns the most tokens seen or declared, for each configuration and place, in fresh arrays. */
@@ -67,14 +93,14 @@ public final class Probe {
             State state = pending.remove();
             int limit = Ints.saturatedCast(workLeft / cost(state) + 1);
             long wastedBefore = successors.wastedTries();
-            for (SuccessorLister.Edge edge : successors.of(state, limit)) {
-                workLeft -= cost(state);
+            List<SuccessorLister.Edge> edges = successors.of(state, limit);
+            for (SuccessorLister.Edge edge : edges) {
                 if (seen.add(edge.target())) {
                     note(edge.target());
                     pending.add(edge.target());
                 }
             }
-            workLeft -= (successors.wastedTries() - wastedBefore) * cost(state);
+            workLeft -= cost(state, edges.size() + successors.wastedTries() - wastedBefore);
         }
         return workLeft > 0;
     }
@@ -139,7 +165,7 @@ public final class Probe {
         for (int taken = 0; taken < length && spent < work; taken++) {
             long wastedBefore = successors.wastedTries();
             List<SuccessorLister.Edge> edges = successors.some(walk.end(), MAX_EDGES_IN_WALK);
-            spent += (edges.size() + 1L + successors.wastedTries() - wastedBefore) * cost(walk.end());
+            spent += cost(walk.end(), edges.size() + 1L + successors.wastedTries() - wastedBefore);
             if (edges.isEmpty()) {
                 break;
             }
@@ -176,7 +202,12 @@ public final class Probe {
         }
     }
 
-    private static int cost(State state) {
-        return state.marking().length + EDGE_WORK;
+    /** Returns the work of so many tries at an edge from a state, for which all guards are read. */
+    private long cost(State state, long tries) {
+        return Math.max(tries * cost(state), guards[state.configuration()].getSum() / TESTS_PER_WORK);
+    }
+
+    private long cost(State state) {
+        return Math.max(state.marking().length + EDGE_WORK, guards[state.configuration()].getMax() / TESTS_PER_WORK);
     }
 }

@@ -41,7 +41,7 @@ final class MarkingBitSampler {
         return census;
     }
 
-    /** Does the same for words. It follows all steps that the markings allow, if it is to follow any. */
+    /** Does the same for words. It follows the steps that the markings alone tell, if it is to follow any. */
     static BitCensus sample(WordGraph graph, WordStore store, boolean withSteps) {
         BitCensus census = BitCensus.empty(graph.sources.words * Integer.SIZE);
         int stride = store.size() / census.sampleSize() + 1;

@@ -159,9 +159,8 @@ final class ClockEffects {
         description.clear();
         description.write(layout.id);
         description.write(WAITING);
-        int[] kept = shape.everyMoment ? keptClocks(shape) : new int[0];
-        description.write(kept.length);
-        for (int place : kept) {
+        description.write(shape.keptClocks.length);
+        for (int place : shape.keptClocks) {
             addWindow(layout.levels[clocksBefore(shape, place)], 0, net.stop(place) - 1);
         }
         for (int starter : shape.starters) {
@@ -173,18 +172,6 @@ final class ClockEffects {
             }
         }
         return internTiming(layout);
-    }
-
-    /** Returns the places whose clocks a switch may keep. It leads elsewhere at each moment until they have stopped. */
-    private int[] keptClocks(TimingShape shape) {
-        IndexedNet net = codec.nets().get(shape.configuration);
-        return codec.nets().switchesFrom(shape.configuration).stream()
-                .flatMap(index -> codec.nets().switchAt(index).kept().stream())
-                .filter(Switch.KeptPlace::keepsClock)
-                .mapToInt(Switch.KeptPlace::source)
-                .filter(place -> net.stop(place) > 0 && shape.isMarked(place))
-                .distinct()
-                .toArray();
     }
 
     /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */

@@ -153,7 +153,8 @@ final class MoveFinder {
         if (change.leadsOutside) {
             from.exits[source]++;
         } else {
-            walk.keys[0][position] |= change.keepsClock(walk.keys, position) ? TimingShapes.EVERY_MOMENT : 0;
+            walk.keys[change.keptBit / Integer.SIZE][position] |=
+                    change.keepsClock(walk.keys, position) ? 1 << change.keptBit : 0;
             moves.add(source, change.effect, ~change.index);
         }
     }

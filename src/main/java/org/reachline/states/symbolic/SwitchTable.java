@@ -3,7 +3,6 @@ package org.reachline.states.symbolic;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.model.Switch;
-import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.symbolic.marking.Condition;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.symbolic.marking.MarkingField;
@@ -16,6 +15,10 @@ final class SwitchTable {
     final Condition guard;
     final boolean urgent;
     final boolean leadsOutside;
+
+    /** The bit of a shape's key that says that it is open and {@link #keepsClock}. */
+    final int keptBit;
+
     private final MarkingCodec codec;
 
     /** The bits of a shape's key for the places whose clocks it keeps. */
@@ -31,14 +34,14 @@ final class SwitchTable {
         this.codec = codec;
         this.index = index;
         Switch change = codec.nets().switchAt(index);
-        IndexedNet net = codec.nets().get(change.source());
+
         guard = Condition.of(change.guard(), codec.fields(change.source()));
         urgent = change.urgent();
         leadsOutside = change.target() == Switch.OUTSIDE;
         effect = effects.ofSwitch(index);
-        keptClocks = shapes.maskOf(change.kept().stream()
-                .filter(place -> place.keepsClock() && net.stop(place.source()) > 0)
-                .mapToInt(Switch.KeptPlace::source));
+        List<Integer> clocks = shapes.clocksKeptBy(change);
+        keptClocks = shapes.maskOf(clocks.stream().mapToInt(place -> place));
+        keptBit = shapes.bitOfKept(clocks);
         declared = leadsOutside
                 ? new int[0]
                 : codec.pack(

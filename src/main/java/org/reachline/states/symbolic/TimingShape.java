@@ -12,8 +12,8 @@ public final class TimingShape {
     /** Whether no time passes, because a transition without a window is enabled or an urgent switch is open. */
     public final boolean instant;
 
-    /** Whether an open switch keeps a running clock, and so leads elsewhere at each moment. */
-    final boolean everyMoment;
+    /** The places of the running clocks that open switches keep. Those lead elsewhere at each moment until these have stopped. */
+    final int[] keptClocks;
 
     /** The marked timed places, in the order of their clocks. */
     public final int[] clocks;
@@ -42,6 +42,7 @@ public final class TimingShape {
             int flags,
             int[] marked,
             int[] clocks,
+            int[] keptClocks,
             int[] starters,
             int clockHash) {
         this.id = id;
@@ -51,7 +52,7 @@ public final class TimingShape {
         this.clockHash = clockHash;
         this.configuration = configuration;
         instant = (flags & TimingShapes.INSTANT) != 0;
-        everyMoment = (flags & TimingShapes.EVERY_MOMENT) != 0;
+        this.keptClocks = keptClocks;
         boolean allMayPass = !instant;
         boolean anyAnytime = false;
         for (int starter : starters) {

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.reachline.model.Switch;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.symbolic.marking.Fields;
@@ -17,13 +19,14 @@ import org.reachline.states.symbolic.marking.PackedWords;
  *
  * <p>A key has a bit for each timed place, if it is marked, and for each transition that bears on time, if it is enabled.
  * The places and spontaneous transitions are divided into {@link Part}s, each of which gives bits of only one word. The
- * lowest bits of every word are left for flags, which count in any of them.
+ * lowest bit of every word is left for a flag, which counts in any of them. Last comes a bit for each set of clocks that switches
+ * keep, if such a switch is open and one of the clocks runs.
  */
 final class TimingShapes {
     static final int INSTANT = 1;
-    static final int EVERY_MOMENT = 2;
-    private static final int FLAG_BITS = 2;
-    private static final int FLAGS = INSTANT | EVERY_MOMENT;
+
+    private static final int FLAG_BITS = 1;
+    private static final int FLAGS = INSTANT;
 
     final List<Part> parts = new ArrayList<>();
     private final MarkingCodec codec;
@@ -42,6 +45,9 @@ final class TimingShapes {
 
     /** For each bit, its place, or the complement of its transition. */
     private final IntArrayList meanings = new IntArrayList(new int[FLAG_BITS]);
+
+    /** The places of each set of clocks that switches keep. Their bits follow those that have {@link #meanings}. */
+    private final List<List<Integer>> keptClocks;
 
     /** The bits that still count where no time passes. */
     private final int[] instantMask;
@@ -75,16 +81,48 @@ final class TimingShapes {
             byField[home < 0 ? byField.length - 1 : fields.of(home).index].add(~transition);
         }
         Arrays.stream(byField).forEach(this::divide);
+        keptClocks = codec.nets().switchesFrom(configuration).stream()
+                .map(codec.nets()::switchAt)
+                .map(this::clocksKeptBy)
+                .filter(places -> !places.isEmpty())
+                .distinct()
+                .toList();
         instantMask = maskOf(IntStream.range(0, net.placeCount()));
         if (net.concurrent()) {
             Arrays.fill(instantMask, ~FLAGS);
+            for (int set = 0; set < keptClocks.size(); set++) {
+                instantMask[bitOfKept(set) / Integer.SIZE] &= ~(1 << bitOfKept(set));
+            }
         }
         searches = new KeySearches(keyWords());
         ids = new KeyTable(keyWords(), 1, memory);
     }
 
     int keyWords() {
-        return Math.max(PackedWords.FEWEST, Math.ceilDiv(meanings.size(), Integer.SIZE));
+        return Math.max(
+                PackedWords.FEWEST,
+                Math.ceilDiv(
+                        keptClocks.isEmpty() ? meanings.size() : bitOfKept(keptClocks.size() - 1) + 1, Integer.SIZE));
+    }
+
+    /** Returns the timed places whose clocks a switch keeps. */
+    List<Integer> clocksKeptBy(Switch change) {
+        return change.kept().stream()
+                .filter(place -> place.keepsClock() && net.stop(place.source()) > 0)
+                .map(Switch.KeptPlace::source)
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the bit of some {@link #clocksKeptBy kept clocks}, counted from the key's start, or 0 if they are none. */
+    int bitOfKept(List<Integer> clocks) {
+        return clocks.isEmpty() ? 0 : bitOfKept(keptClocks.indexOf(clocks));
+    }
+
+    private int bitOfKept(int set) {
+        int usable = Integer.SIZE - FLAG_BITS;
+        int before = meanings.size() - FLAG_BITS * Math.ceilDiv(meanings.size(), Integer.SIZE) + set;
+        return before / usable * Integer.SIZE + FLAG_BITS + before % usable;
     }
 
     /** Returns a marked place's bit within the word of its part. */
@@ -158,10 +196,19 @@ final class TimingShapes {
     private TimingShape decode(int at) {
         IntArrayList marked = new IntArrayList();
         IntArrayList starters = new IntArrayList();
+        BitSet kept = new BitSet();
         for (int word = 0; word < instantMask.length; word++) {
             for (int bits = keys[at + word] & ~FLAGS; bits != 0; bits &= bits - 1) {
-                int meaning = meanings.getInt(word * Integer.SIZE + Integer.numberOfTrailingZeros(bits));
-                (meaning >= 0 ? marked : starters).add(meaning >= 0 ? meaning : ~meaning);
+                int bit = word * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
+                if (bit < meanings.size()) {
+                    int meaning = meanings.getInt(bit);
+                    (meaning >= 0 ? marked : starters).add(meaning >= 0 ? meaning : ~meaning);
+                }
+            }
+        }
+        for (int set = 0; set < keptClocks.size(); set++) {
+            if ((keys[at + bitOfKept(set) / Integer.SIZE] & (1 << bitOfKept(set))) != 0) {
+                keptClocks.get(set).forEach(kept::set);
             }
         }
         IntArrayList clocks = new IntArrayList();
@@ -185,6 +232,7 @@ final class TimingShapes {
                 keys[at],
                 marked.toIntArray(),
                 clockPlaces,
+                marked.intStream().filter(kept::get).toArray(),
                 starters.toIntArray(),
                 clockHash);
     }

@@ -134,6 +134,9 @@ public final class WordGraph {
     }
 
     private boolean passes(int source, int shape, WordAction action) {
+        if (starts[source] == starts[source + 1]) {
+            return false;
+        }
         open(source, shape);
         return images.anyPasses(action);
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.shard.Lending;
+import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
@@ -39,6 +40,7 @@ import org.reachline.states.part.GraphPart;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.words.BlindSearch;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PartStates;
 import org.reachline.testing.PlainExplorer;
@@ -316,5 +318,41 @@ class WordShardsTest {
                             + Arrays.toString(state.clocks())));
         }));
         return states;
+    }
+
+    @Test
+    void aCensusNeedsNoWordsWhereAnEventHasManyTimedReceivers() {
+        Task task = Task.of(Models.parse(
+                """
+                module Scan { output event tick = t  place p = 1  transition t : p[1, inf] -> p }
+                module Timer(d) { input event tick  place a = 1  transition t : a[d, inf] -> a on tick }
+                configuration C { instance s : Scan %s }""".formatted(ExtremeModels.repeat(20, "instance i# : Timer(# + 2) connect s.tick -> i#.tick"))));
+        try (MemoryShards first = (MemoryShards) newOwners(task, WORDS, 1, pool).getFirst()) {
+            first.addEntries();
+
+            assertThat(first.sampleBits(true).markings()).hasSize(1);
+        }
+    }
+
+    /** With many sets of kept clocks, their bits fill more than one word of a shape's key. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 70})
+    void aClosedSwitchCostsSetsNoMoments(int lamps) {
+        Task task = Task.of(Models.parse("""
+                module Oven(delay) { place cold = 1, hot
+                  transition start : cold[delay, inf] -> hot  transition finish : hot[86400000, inf] -> hot }
+                module Lamp { place ok = 1, none  transition never : ok[1, inf] + none -> ok }
+                configuration C { instance a : Oven(1)  instance b : Oven(2)  instance lamp : Lamp %s }
+                switch again : C -> C keep lamp %s
+                switch closed : C -> C when lamp.none keep all %s""".formatted(
+                        ExtremeModels.repeat(lamps, "instance l# : Lamp"),
+                        ExtremeModels.repeat(lamps, ", l#"),
+                        ExtremeModels.repeat(lamps, "switch s# : C -> C keep l#"))));
+        List<Shards> owners = newOwners(task, SETS, 1, new MemoryPool(64 << 20));
+        owners.getFirst().addEntries();
+        while (takeTurn(owners)) {}
+
+        assertRight(owners, task, PlainExplorer.explore(task), "the ovens");
+        owners.forEach(Shards::close);
     }
 }

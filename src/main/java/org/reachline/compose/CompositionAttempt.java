@@ -85,6 +85,16 @@ final class CompositionAttempt {
         return !searched && !meter.inUpkeep();
     }
 
+    /** Whether it works on its diagrams, but not on finding the reachable moments. */
+    boolean besideSearch() {
+        return searching == null && !meter.inUpkeep();
+    }
+
+    /** Returns how many claims it has still to judge, or more than any if it has no counts yet. */
+    long undecidedClaims() {
+        return interim == null ? Long.MAX_VALUE : interim.get().undecidedClaims();
+    }
+
     /** Whether it has found all reachable moments. */
     boolean searched() {
         return searched;

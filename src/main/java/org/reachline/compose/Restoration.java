@@ -29,6 +29,7 @@ final class Restoration {
     private final Map<Integer, DiagramLevel[]> moments = new TreeMap<>();
     private final Map<Integer, Share> shares = new HashMap<>();
     private long unpackedBytes;
+    private boolean reordered;
 
     Restoration(Map<Integer, KeptStates.Known> known) {
         this.known = known;
@@ -40,7 +41,14 @@ final class Restoration {
         Map<Integer, List<int[]>> orders = new TreeMap<>();
         moments.forEach((index, levels) -> orders.put(
                 index, Arrays.stream(levels).map(DiagramLevel::places).toList()));
-        return KnownOrders.follow(model, layouts, orders);
+        List<LevelLayout> arranged = KnownOrders.follow(model, layouts, orders);
+        reordered = !arranged.equals(layouts);
+        return arranged;
+    }
+
+    /** Whether the known diagrams have brought another order than the task would have had without them. */
+    boolean hasReordered() {
+        return reordered;
     }
 
     void load(SymbolicTask task, Reachability reachability) {

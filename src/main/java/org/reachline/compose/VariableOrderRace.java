@@ -5,11 +5,14 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.compose.layout.TaskLayouts;
 import org.reachline.model.Instance;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.TimeScale;
@@ -24,7 +27,8 @@ import org.reachline.semantics.space.SpaceLimitException;
  * One composition. One layout of the levels can cost thousands of times more than another, and nothing tells which but
  * trying. So the favourite's search is interrupted at ever longer intervals, for shorter trials of the others. The first
  * to finish wins. Otherwise one that has found states faster becomes the favourite, and starts again. The orders of a plain
- * net are judged by their {@link Standings}, and those of components in a {@link Knockout}.
+ * net are judged by their {@link Standings}, and those of components in a {@link Knockout}. An order that known states have
+ * brought is also challenged once all states are found, by a whole race without them.
  */
 final class VariableOrderRace {
     private static final int INTERVAL_GROWTH = 4;
@@ -36,9 +40,11 @@ final class VariableOrderRace {
     private static final int FIRST_UPSIDE_DOWN_HANDICAP = 4;
     private static final int KNOCKOUT_LATER = 12;
     private static final int COMPONENTS_HANDICAP = 8;
+    private static final int AFRESH_HANDICAP = 4;
     private static final double SLOWEST_FIRST_LEAD = 1.3;
 
     private final TimeScale scale;
+
     private final Task task;
     private Workshop workshop;
     private final Budget budget;
@@ -50,6 +56,7 @@ final class VariableOrderRace {
     private int layoutsTried = 1;
     private long nextChallenge;
     private long nextKnockout;
+    private long nextRaceAfresh;
     private long statesKnown;
     private boolean polling;
     private boolean begun;
@@ -62,8 +69,16 @@ final class VariableOrderRace {
         }
     }
 
+    /** Unwinds a whole race that has had its work. */
+    private static final class Spent extends RuntimeException {
+        Spent() {
+            super(null, null, false, false);
+        }
+    }
+
     VariableOrderRace(Task task, Workshop workshop, Budget budget, Map<Integer, KeptStates.Known> known) {
         this.known = known;
+
         scale = TimeScale.of(task.model());
         this.task = ConstantTests.decided(scale.shrink(task));
         this.workshop = workshop;
@@ -71,10 +86,12 @@ final class VariableOrderRace {
         layouts = new TaskLayouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
         nextChallenge = workshop.tuning().challengeWork();
+        nextRaceAfresh = nextChallenge;
         nextKnockout = LongMath.saturatedMultiply(nextChallenge, KNOCKOUT_LATER);
     }
 
     Composition run() {
+
         budget.poll(0);
         Composition won = null;
         while (won == null) {
@@ -107,10 +124,10 @@ final class VariableOrderRace {
      * again, and the counts and verdicts are then given without that search. If the search was for time locks, it then comes last.
      */
     private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
-        CompositionAttempt attempt = new CompositionAttempt(workshop, this::pollFavourite);
+        Restoration restoration = new Restoration(known);
+        CompositionAttempt attempt = new CompositionAttempt(workshop, own -> pollFavourite(own, restoration));
         try {
-            return attempt.run(
-                    task, meter -> layouts.build(favourite, meter, observer), new Restoration(known), budget.sharing());
+            return attempt.run(task, meter -> layouts.build(favourite, meter, observer), restoration, budget.sharing());
         } catch (NoVerdictException failure) {
             if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;
@@ -133,8 +150,12 @@ final class VariableOrderRace {
         components.add(new ComponentUse(instance.path(), built));
     }
 
-    private void pollFavourite(CompositionAttempt attempt) {
+    private void pollFavourite(CompositionAttempt attempt, Restoration restoration) {
         report(attempt);
+        if (restoration.hasReordered() && attempt.besideSearch() && attempt.work() >= nextRaceAfresh) {
+            nextRaceAfresh = 2 * attempt.work();
+            raceAfresh(attempt);
+        }
         if (!attempt.searching()) {
             return;
         }
@@ -142,6 +163,41 @@ final class VariableOrderRace {
         if (leader != favourite) {
             favourite = leader;
             // Known states would bring their own order back.
+            known = Map.of();
+            throw new Dismissed();
+        }
+    }
+
+    /**
+     * Tries the task without the known states, for a part of the work that the favourite has had. If that gets further, the
+     * known states are given up. The trial is then repeated, with all the memory and no limit.
+     */
+    private void raceAfresh(CompositionAttempt attempt) {
+        Budget brief = new Budget() {
+            private long workLeft = attempt.work() / AFRESH_HANDICAP;
+
+            @Override
+            public void poll(long states) {
+                report(attempt);
+                workLeft -= Meter.WORK_BETWEEN_POLLS;
+                if (workLeft < 0 || known.isEmpty()) {
+                    throw new Spent();
+                }
+            }
+
+            @Override
+            public void interim(Outcome outcome, List<ComponentUse> used) {
+                if (outcome.undecidedClaims() < attempt.undecidedClaims()) {
+                    known = Map.of();
+                }
+            }
+
+            @Override
+            public ClaimSharing sharing() {
+                return budget.sharing();
+            }
+        };
+        if (tried(() -> new VariableOrderRace(task, workshop, brief, Map.of()).run()) != null || known.isEmpty()) {
             known = Map.of();
             throw new Dismissed();
         }
@@ -230,15 +286,21 @@ final class VariableOrderRace {
                 throw new Dismissed();
             }
         });
+        return tried(() -> challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {})));
+    }
+
+    private @Nullable Composition tried(Supplier<Composition> trial) {
         try {
-            return challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {}));
+            return trial.get();
         } catch (Dismissed | SpaceLimitException _) {
             return null;
         } catch (RuntimeException | VirtualMachineError failure) {
             if (polling) {
                 throw failure;
             }
-            OptionalWork.giveUp("a trial of another order", failure);
+            if (!(failure instanceof Spent)) {
+                OptionalWork.giveUp("a trial of another order", failure);
+            }
             return null;
         }
     }

@@ -7,7 +7,7 @@ import org.reachline.platform.memory.MemoryPool;
 
 /** Accounts for the work and the memory of one composition. Closing it gives all memory back. */
 public final class Meter implements AutoCloseable {
-    private static final int WORK_BETWEEN_POLLS = 1 << 15;
+    public static final int WORK_BETWEEN_POLLS = 1 << 15;
     private static final long RESERVATION_BYTES = 1 << 20;
 
     private final List<MemoryPool> pools;

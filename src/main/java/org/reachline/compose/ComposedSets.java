@@ -95,6 +95,7 @@ final class ComposedSets implements ForwardSets {
                     case SetOperation.Fires(List<List<Integer>> transitions) ->
                         preimages.statesWaitingInto(mode ->
                                 preimages.firing(mode, preimages.moments.in(mode), transitions.get(mode.index())));
+                    case SetOperation.Listed(List<State> states) -> new TaskSet(task, mode -> listed(mode, states));
                     case SetOperation.AtRest() -> preimages.statesWaitingInto(this::resting);
                     case SetOperation.Intersection(int left, int right) -> combine(left, right, forest::intersection);
                     case SetOperation.Union(int left, int right) -> combine(left, right, forest::union);
@@ -330,6 +331,13 @@ final class ComposedSets implements ForwardSets {
         int settled = task.settled(mode, preimages.moments.in(mode));
         return forest.difference(
                 settled, task.images.sources(settled, mode.dynamics().dueStep(), preimages.moments.in(mode)));
+    }
+
+    private int listed(SymbolicConfiguration mode, List<State> states) {
+        return states.stream()
+                .filter(state -> state.configuration() == mode.index())
+                .mapToInt(state -> forest.singleton(mode.vectorOf(state)))
+                .reduce(Forest.EMPTY, forest::union);
     }
 
     private int frozen(SymbolicConfiguration mode, int among) {

@@ -14,6 +14,9 @@ import org.reachline.property.MoveFilter;
  * cycle comes a unit of time after another one. If a {@code fair} transition can fire there, it also comes after a step that fires it.
  */
 final class FairCore implements AutoCloseable {
+    /** Each round of fairness takes out only the first of a row of unfair cycles. A longer row is left to the search backwards. */
+    private static final int MOST_FAIR_ROUNDS = 32;
+
     private final ComposedSets sets;
     private final SymbolicTask task;
     private final Forest forest;
@@ -21,6 +24,7 @@ final class FairCore implements AutoCloseable {
     private final MoveFilter repeated;
     private final WaitingMoves going;
     private final TaskSet core;
+    private int fairRounds;
 
     FairCore(ComposedSets sets, TaskSet moments, List<Formula> waiting, MoveFilter moves, ClaimScope scope) {
         this.sets = sets;
@@ -32,9 +36,12 @@ final class FairCore implements AutoCloseable {
         core = new TaskSet(task, moments::in);
     }
 
-    /** Adds the moments of a cycle to a set and returns one, unless no cycle is left. It has no rare step, but may be unfair. */
+    /** Adds the moments of a cycle to a set and returns one, unless no cycle is left. It has no rare step, but may be unfair. If it gives up, it returns any moment that is left. */
     Optional<Visit> addCycle(TaskSet passed) {
         while (!core.isEmpty()) {
+            if (fairRounds > MOST_FAIR_ROUNDS + 2 * fair.size()) {
+                return Optional.of(sets.paths.easiestOf(core));
+            }
             try (TaskSet ticking = new TaskSet(
                             task,
                             mode -> forest.difference(
@@ -66,6 +73,7 @@ final class FairCore implements AutoCloseable {
             ignoring.removeAll(after.whole());
             boolean any = core.meets(ignoring);
             core.removeAll(ignoring);
+            fairRounds += any ? 1 : 0;
             return any;
         }
     }

@@ -136,26 +136,27 @@ final class Avoidance {
             trace.goTo(avoiding, resting(), moves);
         } else if (jams != UNKNOWN) {
             trace.goTo(avoiding, jams, moves);
-            trace.loop(() -> trace.take(MoveFilter.stepsOf(model), jams));
+            trace.loop(jams, MoveFilter.stepsOf(model));
         } else if (avoiding == onForcedPath) {
-            trace.loop(() -> trace.take(forced(), avoiding));
+            trace.loop(avoiding, forced());
         } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
             trace.goTo(avoiding, trapped(), moves);
-            trace.loop(() -> trace.take(moves, avoiding));
+            trace.loop(avoiding, moves);
         } else if (formulas.scope.hasFairness()) {
             fairCycles().show(avoiding, trace);
         } else if (hasSwitches) {
-            trace.loop(() -> {
+            trace.loop(avoiding, moves, () -> {
                 trace.goTo(avoiding, progressing(algebra, avoiding), moves);
                 trace.take(moves.with(MoveFilter.Delay.BEFORE_SWITCHES), avoiding);
             });
         } else {
-            trace.loop(() -> trace.take(moves, avoiding));
+            trace.loop(avoiding, moves);
         }
     }
 
     private Cycles fairCycles() {
         return new Cycles(
+                model,
                 algebra,
                 cone,
                 moves,

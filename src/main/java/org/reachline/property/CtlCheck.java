@@ -137,7 +137,7 @@ public final class CtlCheck {
         } else if (formulas.scope.hasFairness()) {
             formulas.fairCycles().show(failing, trace);
         } else {
-            trace.loop(() -> trace.take(formulas.moves, failing));
+            trace.loop(failing, formulas.moves);
         }
     }
 

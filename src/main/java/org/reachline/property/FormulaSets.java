@@ -165,7 +165,12 @@ final class FormulaSets {
     Cycles fairCycles() {
         boolean mayIdle = scope.progressing() && !model.switches().isEmpty();
         return new Cycles(
-                algebra, states, moves, mayIdle ? MoveFilter.Delay.BEFORE_SWITCHES : MoveFilter.Delay.ANY, scope);
+                model,
+                algebra,
+                states,
+                moves,
+                mayIdle ? MoveFilter.Delay.BEFORE_SWITCHES : MoveFilter.Delay.ANY,
+                scope);
     }
 
     int complement(int set) {

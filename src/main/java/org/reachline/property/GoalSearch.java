@@ -113,7 +113,7 @@ public final class GoalSearch {
         return trace.showing(new Verdict(false, null, null), () -> {
             trace.reach(faulty);
             if (claim.fault() == Claim.Fault.ZERO_TIME_CYCLE) {
-                trace.loop(() -> trace.take(MoveFilter.stepsOf(model), faulty));
+                trace.loop(faulty, MoveFilter.stepsOf(model));
             }
         });
     }

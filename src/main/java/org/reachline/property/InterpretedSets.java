@@ -95,6 +95,8 @@ public final class InterpretedSets implements ReachableSets {
                         sources(arc -> arc.move instanceof Move.Fire fire
                                 && !Collections.disjoint(
                                         fire.transitions(), transitions.get(configuration(arc.source))));
+                    case SetOperation.Listed(List<State> listed) ->
+                        listed.stream().mapToInt(this::known).collect(BitSet::new, BitSet::set, BitSet::or);
                     case SetOperation.AtRest() ->
                         where(state -> interpreter.longestWait(states.get(state)) == Long.MAX_VALUE);
                     case SetOperation.Intersection(int left, int right) ->

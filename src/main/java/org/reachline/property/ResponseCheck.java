@@ -124,7 +124,12 @@ final class ResponseCheck implements AutoCloseable {
 
     private Cycles delayingCycles() {
         return new Cycles(
-                algebra, avoidance.cone, moves, MoveFilter.Delay.BEFORE_ALL, formulas.scope.withoutFairness());
+                formulas.model,
+                algebra,
+                avoidance.cone,
+                moves,
+                MoveFilter.Delay.BEFORE_ALL,
+                formulas.scope.withoutFairness());
     }
 
     private void showNoBound(Trigger trigger, TraceBuilder trace) {

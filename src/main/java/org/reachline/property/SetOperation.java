@@ -3,6 +3,7 @@ package org.reachline.property;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.model.Formula;
+import org.reachline.model.State;
 
 /**
  * How a set of reachable states follows from the model and from other sets, which are named by their numbers. Each can
@@ -18,6 +19,9 @@ public sealed interface SetOperation {
 
     /** The states in which nothing ever falls due and no urgent switch is open. Any other state has an edge. */
     record AtRest() implements SetOperation {}
+
+    /** Some reachable states, few enough for one message. */
+    record Listed(List<State> states) implements SetOperation {}
 
     record Intersection(int left, int right) implements SetOperation {}
 

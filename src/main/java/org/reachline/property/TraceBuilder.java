@@ -27,6 +27,9 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /** Builds one trace from an entry of a task, piece by piece, with the interpreter and the sets as its guide. Use once. */
 final class TraceBuilder {
+    /** A loop that closes by itself within this many moves is not worth a search. */
+    private static final int LONGEST_PLAIN_LOOP = 500;
+
     private final Interpreter interpreter;
     private final ReachableSets sets;
     private final SetAlgebra algebra;
@@ -153,10 +156,30 @@ final class TraceBuilder {
         path.forEach(move -> take(new Edge(move, interpreter.follow(end, move).orElseThrow())));
     }
 
-    /** Repeats a round of at least one move until it ends where one has begun. */
-    void loop(Runnable round) {
-        while (rounds.putIfAbsent(digest(end), moves.size()) == null) {
+    /** Takes some moves within a set, where each state has one, until they form a loop. */
+    void loop(int within, MoveFilter filter) {
+        loop(within, filter, () -> take(filter, within));
+    }
+
+    /** Repeats a round of at least one move within a set, until it ends where one has begun, or some moves of a filter lead there. */
+    void loop(int within, MoveFilter filter, Runnable round) {
+        State start = end;
+        int first = moves.size();
+        while (moves.size() - first < LONGEST_PLAIN_LOOP && rounds.putIfAbsent(digest(end), moves.size()) == null) {
             round.run();
+        }
+        if (!rounds.containsKey(digest(end))) {
+            while (moves.size() > first) {
+                firings -= moves.removeLast().firings();
+            }
+            end = start;
+            rounds.clear();
+            WayBack back = new WayBack(algebra, within, filter);
+            while (rounds.putIfAbsent(digest(end), moves.size()) == null) {
+                State from = end;
+                round.run();
+                back.afterRound(from, this, moves.size() - first);
+            }
         }
         loop = requireNonNull(rounds.get(digest(end)));
     }

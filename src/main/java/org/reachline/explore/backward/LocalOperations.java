@@ -2,8 +2,14 @@ package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import org.reachline.model.State;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.SetOperation;
 import org.reachline.states.symbolic.MovePreimages;
@@ -40,6 +46,19 @@ final class LocalOperations {
     /** Does the same for the states that are not in a set. */
     IntUnaryOperator outside(StateColumn set) {
         return marking -> graph.sets().diagrams().backward().difference(all(marking), set.get(marking));
+    }
+
+    /** Does the same for some reachable states, which may be any owner's. */
+    IntUnaryOperator listed(List<State> states) {
+        Supplier<ListMultimap<Integer, State>> byMarking =
+                Suppliers.memoize(() -> Multimaps.index(states, markings.own::numberOf));
+        return marking -> {
+            int set = EMPTY;
+            for (State state : byMarking.get().get(marking)) {
+                set = graph.sets().diagrams().union(set, graph.only(all(marking), state));
+            }
+            return set;
+        };
     }
 
     /** Does the same for {@link SetOperation.Frozen}. */

@@ -1,0 +1,160 @@
+package org.reachline.property;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.TaskSpaces;
+import org.reachline.compose.Composer;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.model.Property;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.Dice;
+import org.reachline.testing.Models;
+
+/** Batches with a retry for each piece, and loops with a long period. For a long run, set {@code -Dreachline.seeds=COUNT}. */
+final class LongCyclesTest {
+    private static final String FILLER = """
+            module Filler(batch) { output event made = good
+              place idle = 1, ready, filling, checked, bottles, draining, pouring
+              transition begin : idle[5, inf] -> ready
+              transition fill : ready[1, inf] -> filling when bottles < batch
+              transition reject : filling[2, inf] -> ready  fair good
+              %s }
+            configuration Line { instance f : Filler(%d) }
+            property ends : f.begin leads to f.pack  property rests : AG AF f.idle
+            """;
+    private static final List<String> BATCHES = List.of(
+            "transition good : filling[2, inf] -> ready + bottles  transition pack : ready + batch * bottles -> idle",
+            """
+            transition good : filling[2, inf] -> checked  transition count : checked -> ready + bottles
+            transition pack : ready + batch * bottles -> idle""",
+            """
+            transition good : filling[2, inf] -> ready + bottles  transition turn : ready -> draining when bottles >= batch
+            transition tilt : draining[1, inf] -> pouring when bottles  transition slip : pouring[1, inf] -> draining
+            transition pour : pouring[1, inf] + bottles -> draining  fair pour
+            transition pack : draining -> idle when not bottles""");
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aBatchTakesNoRoundForEachPiece(int kind) {
+        Task task = task(FILLER.formatted(BATCHES.get(kind), 1_000));
+        AtomicInteger calls = new AtomicInteger();
+        ReachableSets real = listed(task);
+        ReachableSets counted = Reflection.newProxy(ReachableSets.class, (_, method, arguments) -> {
+            assertThat(calls.incrementAndGet()).isLessThan(3_000);
+            return method.invoke(real, arguments);
+        });
+
+        assertThat(ClaimJudge.judge(task, counted)).isNotEmpty().allMatch(Verdict::holds);
+    }
+
+    @Test
+    void aComposedBatchTakesNoSearchThroughAllItsTimeForEachPiece() {
+        assertThat(pollsToCompose(600)).isLessThan(20 * pollsToCompose(150));
+    }
+
+    private static long pollsToCompose(int batch) {
+        AtomicLong polls = new AtomicLong();
+        assertThat(new Composer(Store.NONE, new MemoryPool(1 << 28))
+                        .compose(task(FILLER.formatted(BATCHES.getFirst(), batch)), _ -> polls.incrementAndGet())
+                        .outcome()
+                        .verdicts())
+                .allMatch(Verdict::holds);
+        return polls.get();
+    }
+
+    @Test
+    void batchesWithFaultsAndModesHaveTheVerdictsOfTheDefinitions() {
+        List<String> phases = List.of("idle", "ready", "filling", "checked", "draining", "pouring");
+        for (int seed = 0; seed < Integer.getInteger("reachline.seeds", 60); seed++) {
+            Dice dice = new Dice(seed);
+            StringBuilder body = new StringBuilder(dice.of(BATCHES));
+            for (int fault = dice.between(0, 3); fault > 0; fault--) {
+                body.append(" transition x%d : %s%s -> %s%s when bottles >= %6$d and bottles < %7$d %8$s"
+                        .formatted(
+                                fault,
+                                dice.of(phases) + dice.of(List.of("[1, inf]", "[2, inf]")),
+                                dice.of(List.of("", " + bottles")),
+                                dice.of(phases),
+                                dice.of(List.of("", "", " + bottles")),
+                                dice.between(0, 8),
+                                dice.between(2, 12),
+                                dice.of(List.of("", "", "fair x" + fault, "rare x" + fault))));
+            }
+            String modes = dice.chance(0.5)
+                    ? ""
+                    : "configuration Other extends Line {} initial Line switch there : Line -> Other when f.bottles == %d keep all switch back : Other -> Line when f.bottles == %d %s"
+                            .formatted(dice.between(0, 6), dice.between(0, 9), dice.of(List.of("", "keep all")));
+            assertRightByAllMethods(task(FILLER.formatted(body, 16) + modes));
+        }
+    }
+
+    /** The least times have a common period of 65,231. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "fair a.t"})
+    void aLoopDoesNotGoRoundTheCommonPeriodOfAllStations(String fairness) {
+        Task task = task("""
+                module Station(least) { place busy = 1  transition t : busy[least, 44] -> busy }
+                module Gripper { place open, closed = 1, jammed
+                  transition release : closed[2, inf] -> open  transition jam : closed[2, inf] -> jammed }
+                configuration Line { instance g : Gripper
+                  instance a : Station(37)  instance b : Station(41)  instance c : Station(43) }
+                property lets_go : g.closed leads to g.open  property opens : AF g.open
+                """ + fairness);
+
+        assertThat(assertRightByAllMethods(task))
+                .filteredOn(verdict -> !verdict.holds())
+                .hasSize(6)
+                .allSatisfy(verdict -> assertThat(verdict.trace().moves()).hasSizeBetween(1, 100));
+    }
+
+    private List<Verdict> assertRightByAllMethods(Task original) {
+        byte[] bytes = CanonicalTask.of(original).bytes();
+        Task task = CanonicalTask.decode(bytes);
+        MemoryPool memory = new MemoryPool(1 << 28);
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
+            List<List<Verdict>> all = List.of(
+                    ClaimJudge.judge(task, listed(task)),
+                    new Composer(Store.NONE, memory)
+                            .compose(task, _ -> {})
+                            .outcome()
+                            .verdicts(),
+                    explorer.start(bytes, CheckOptions.DEFAULT, 2)
+                            .outcome()
+                            .join()
+                            .verdicts());
+            all.forEach(verdicts -> PlainVerdicts.assertRight(task, verdicts));
+            return all.stream().flatMap(List::stream).toList();
+        }
+    }
+
+    private static ReachableSets listed(Task task) {
+        Interpreter interpreter = new Interpreter(task.model());
+        return new InterpretedSets(interpreter, interpreter.initial());
+    }
+
+    private static Task task(String text) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        return Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+    }
+}

@@ -1,5 +1,10 @@
 package org.reachline.check.plan;
 
+import com.google.common.collect.Lists;
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -24,10 +29,10 @@ import org.reachline.platform.store.Cbor;
  * is one read. Two processes that add at the same moment may lose a verdict, which costs time only. Thread-safe, and may block.
  */
 final class StoredVerdicts {
-    private static final byte[] KIND = "verdicts 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] KIND = "verdicts 2 ".getBytes(StandardCharsets.US_ASCII);
 
-    /** Beyond this many, or the moves of one result, the oldest are forgotten. */
-    private static final int MOST_OLD_ENTRIES = 2_048;
+    /** Beyond this many, or the moves of one result, the oldest are forgotten. So many fit into one value of a cluster's store. */
+private static final int MOST_ENTRIES = 100_000;
 
     private final WriteBehind store;
 
@@ -38,10 +43,9 @@ final class StoredVerdicts {
      * @param least with {@code limit}, the bounds that the verdict is about
      */
     record Entry(byte[] question, long least, long limit, Verdict verdict) {
-        static Entry of(byte[] question, Claim claim, Verdict verdict) {
-            return claim instanceof Claim.LeadsTo leads
-                    ? new Entry(question, leads.least(), leads.limit(), verdict)
-                    : new Entry(question, 0, 0, verdict);
+        static Entry of(VerdictKey key, Claim claim, Verdict own) {
+Verdict verdict = key.toStore().apply(own);
+return claim instanceof Claim.LeadsTo leads ? new Entry(key.question(), leads.least(), leads.limit(), verdict) : new Entry(key.question(), 0, 0, verdict);
         }
 
         /** Returns the verdict on a claim with the same question, unless its bounds call for a trace that is not here. */
@@ -71,37 +75,49 @@ final class StoredVerdicts {
         if (known.isEmpty()) {
             return Collections.nCopies(task.claims().size(), Verdict.UNDECIDED);
         }
-        return task.claims().stream()
-                .map(claim -> {
-                    VerdictKey key = VerdictKey.of(task, dynamics, claim);
-                    return known.get(ByteBuffer.wrap(key.question())).stream()
-                            .flatMap(entry -> entry.verdictOn(claim).stream())
-                            .findFirst()
-                            .map(key.fromStore())
-                            .orElse(Verdict.UNDECIDED);
-                })
-                .toList();
-    }
+        Function<Claim, VerdictKey> plain = VerdictKey.plain(task, dynamics);
+List<Verdict> verdicts = new ArrayList<>(Lists.transform(task.claims(), claim -> find(known, plain.apply(claim), claim)));
+for (int index : toReorder(task, dynamics, open -> verdicts.get(open).equals(Verdict.UNDECIDED))) {
+Claim claim = task.claims().get(index);
+verdicts.set(index, find(known, VerdictKey.reordered(task, dynamics, claim), claim));
+}
+return verdicts;
+}
+
+private static Verdict find(ListMultimap<ByteBuffer, Entry> known, VerdictKey key, Claim claim) {
+return known.get(ByteBuffer.wrap(key.question())).stream().flatMap(entry -> entry.verdictOn(claim).stream()).findFirst().map(key.fromStore()).orElse(Verdict.UNDECIDED);
+}
+
+/** Chooses the claims that get a second key. A module's property is put to all its stations anyway, so local ones come last. */
+private static int[] toReorder(Task task, TaskDynamics dynamics, IntPredicate wanted) {
+return IntStream.range(0, task.claims().size()).filter(wanted).boxed()
+.sorted(Comparator.comparing(index -> task.claims().get(index).scope().isLocal()))
+.limit(VerdictKey.mostReordered(dynamics)).mapToInt(index -> index).toArray();
+}
 
     /** Takes a verdict for each of a task's claims, and keeps those that no other run could improve on. */
     void add(Task task, List<Verdict> verdicts) {
         TaskDynamics dynamics = TaskDynamics.of(task);
         List<Entry> entries = new ArrayList<>();
-        Streams.forEachPair(task.claims().stream(), verdicts.stream(), (claim, verdict) -> {
-            if (isFinal(verdict)) {
-                VerdictKey key = VerdictKey.of(task, dynamics, claim);
-                entries.add(Entry.of(key.question(), claim, key.toStore().apply(verdict)));
-            }
-        });
-        store.update(key(dynamics), stored -> Cbor.write(new Entries(followedBy(entries, entriesOf(stored)))));
+        Function<Claim, VerdictKey> plain = VerdictKey.plain(task, dynamics);
+Streams.forEachPair(task.claims().stream(), verdicts.stream(), (claim, verdict) -> {
+if (isFinal(verdict)) {
+entries.add(Entry.of(plain.apply(claim), claim, verdict));
+}
+});
+for (int index : toReorder(task, dynamics, judged -> isFinal(verdicts.get(judged)))) {
+Claim claim = task.claims().get(index);
+entries.add(Entry.of(VerdictKey.reordered(task, dynamics, claim), claim, verdicts.get(index)));
+}
+store.update(key(dynamics), stored -> Cbor.write(new Entries(followedBy(entries, entriesOf(stored)))));
     }
 
     private static List<Entry> followedBy(List<Entry> fresh, List<Entry> old) {
         Map<List<Object>, Entry> kept = new LinkedHashMap<>();
         long movesLeft = Witness.MAX_MOVES;
-        for (Entry entry : Iterables.concat(fresh, Iterables.limit(old, MOST_OLD_ENTRIES))) {
+        for (Entry entry : Iterables.concat(fresh, old)) {
             List<Object> asked = List.of(ByteBuffer.wrap(entry.question()), entry.least(), entry.limit());
-            if (entry.moves() <= movesLeft && kept.putIfAbsent(asked, entry) == null) {
+            if (kept.size() < MOST_ENTRIES && entry.moves() <= movesLeft && kept.putIfAbsent(asked, entry) == null) {
                 movesLeft -= entry.moves();
             }
         }

@@ -86,7 +86,11 @@ final class TaskAnswerer {
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
             Answer answer = answer(decoded, options, run);
-            return stored.join().orElseGet(() -> {
+            if (answer.outcome().complete()) {
+// A time limit may fall while the store is at work.
+run.showInterim(answer);
+}
+return stored.join().orElseGet(() -> {
                 var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
                 return answer;
             });

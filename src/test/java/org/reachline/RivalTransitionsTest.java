@@ -132,9 +132,7 @@ final class RivalTransitionsTest {
 
     /** Whether a part is kept or lifted, one entry is logged for it. The lamp's token is never in danger. */
     @Test
-    @KnownIssue(
-            because = "takers that exclude each other only through their drivers all count",
-            failsWith = "[stepper] Expecting Optional to contain: 41 but was empty")
+    
     void followersOfRivalsThatShareASupplyCostFewTries() {
         Line line = new Line(
                 "a log",

@@ -1,5 +1,7 @@
 package org.reachline.semantics.interpreter;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,31 +38,48 @@ record Threats(
         return OptionalInt.empty();
     }
 
-    private long bound(int place) {
-        return Math.min(
-                mostTaken(place, Comparator.comparingLong(this::demand)),
-                mostTaken(place, Comparator.comparingDouble(this::coverage)));
-    }
+    /** A transition that can fire only with one driver may count as a part of that. */
+private long bound(int place) {
+Map<Integer, Long> own = new HashMap<>();
+Map<Integer, Long> byCause = new HashMap<>();
+for (int rival : possible.toList()) {
+long taken = chosen.contains(rival) ? 0 : weight(rival, place);
+if (taken > 0) {
+own.put(rival, taken);
+byCause.merge(contestedCause(rival, place).orElse(rival), taken, Long::sum);
+}
+}
+return Stream.of(own, byCause).distinct()
+.mapToLong(takers -> Math.min(mostTaken(place, takers, Comparator.comparingLong(this::demand)), mostTaken(place, takers, Comparator.comparingDouble(this::coverage))))
+.min().orElseThrow();
+}
+
+/** Returns the nearest transition that must join for this one to, and that may lack the tokens of another place. */
+private Optional<Integer> contestedCause(int transition, int place) {
+return Stream.iterate(soleDriver(transition), Optional::isPresent, cause -> cause.flatMap(this::soleDriver))
+.flatMap(Optional::stream)
+.filter(cause -> possible.lackingPlaces(cause, marking).anyMatch(other -> other != place && weight(cause, other) > 0)).findFirst();
+}
+
+private Optional<Integer> soleDriver(int transition) {
+return net.transition(transition).neededTriggers().stream()
+.filter(drivers -> drivers.stream().noneMatch(chosen::contains))
+.map(drivers -> drivers.stream().filter(possible::contains).distinct().toList())
+.filter(drivers -> drivers.size() == 1).map(List::getFirst).findFirst();
+}
 
     /**
      * Bounds what those that join can take from a place. Each is counted under one other place that it needs, whose
      * tokens limit how many of them fire. The bound holds whichever place is preferred.
      */
-    private long mostTaken(int place, Comparator<Integer> preference) {
+    private long mostTaken(int place, Map<Integer, Long> takers, Comparator<Integer> preference) {
         Interruption.poll();
         Map<Integer, List<Claim>> claims = new HashMap<>();
         long most = 0;
-        for (int rival : possible.toList()) {
-            long taken = chosen.contains(rival) ? 0 : weight(rival, place);
-            if (taken > 0) {
-                int limit = possible.lackingPlaces(rival, marking)
-                        .filter(other -> other != place && weight(rival, other) > 0)
-                        .boxed()
-                        .min(preference)
-                        .orElse(place);
-                claims.computeIfAbsent(limit, _ -> new ArrayList<>()).add(new Claim(taken, weight(rival, limit)));
-            }
-        }
+takers.forEach((rival, taken) -> {
+int limit = possible.lackingPlaces(rival, marking).filter(other -> other != place && weight(rival, other) > 0).boxed().min(preference).orElse(place);
+claims.computeIfAbsent(limit, _ -> new ArrayList<>()).add(new Claim(taken, weight(rival, limit)));
+});
         for (Map.Entry<Integer, List<Claim>> group : claims.entrySet()) {
             List<Claim> rivals = group.getValue();
             long leastNeeded = rivals.stream().mapToLong(Claim::needed).min().orElseThrow();

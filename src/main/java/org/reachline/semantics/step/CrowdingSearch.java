@@ -1,5 +1,6 @@
 package org.reachline.semantics.step;
 
+import java.util.stream.IntStream;
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -14,7 +15,7 @@ import org.reachline.model.Transition.Take;
  *
  * <p>It branches only on a rival of a transition that is left out, or on a cause of that rival. So the order in which
  * transitions are declared hides no dead end. The question is NP-complete, and some nets still make it slow, such as
- * those whose takers of a place exclude each other only through their drivers.
+ * those whose takers of a place exclude each other only through several drivers each.
  */
 public final class CrowdingSearch {
     private static final int NONE = -1;
@@ -76,7 +77,7 @@ public final class CrowdingSearch {
             }
             Branch branch = branches.pop();
             enter(branch, undecided);
-            DemandBound bound = new DemandBound(takes, tokens, possible, taken, demand);
+            DemandBound bound = new DemandBound(takes, tokens, possible, taken, demand, this::soleDriver);
             int place = NONE;
             boolean hopeless = false;
             for (int index = 0; index < leftOut.length && !hopeless; index++) {
@@ -186,7 +187,18 @@ public final class CrowdingSearch {
         return NONE;
     }
 
-    private boolean mayBeTriggered(int transition) {
+    /** Returns a possible transition without which this one cannot join, or else this one. */
+private int soleDriver(int transition) {
+for (int[] drivers : needs[transition]) {
+int first = firstIn(possible, drivers);
+if (first != NONE && firstIn(chosen, drivers) == NONE && IntStream.of(drivers).noneMatch(other -> other != first && possible.get(other))) {
+return first;
+}
+}
+return transition;
+}
+
+private boolean mayBeTriggered(int transition) {
         for (int[] drivers : needs[transition]) {
             if (firstIn(chosen, drivers) == NONE && firstIn(possible, drivers) == NONE) {
                 return false;

@@ -1,5 +1,6 @@
 package org.reachline.semantics.step;
 
+import java.util.function.IntUnaryOperator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -13,7 +14,8 @@ import org.reachline.model.Transition.Take;
  * places. It is valid for one branch of a {@link CrowdingSearch}. One thread uses it at a time.
  *
  * <p>Each taker is put into one group, by another place that it needs. No more of a group can fire than that place has
- * tokens for. Any grouping gives a true bound, so the choice of groups matters only for speed.
+ * tokens for. A taker may also count as a part of its only possible driver, without which
+ * it cannot fire. Any grouping gives a true bound, so the choice of groups matters only for speed.
  */
 final class DemandBound {
     private final Take[][] takes;
@@ -21,6 +23,7 @@ final class DemandBound {
     private final BitSet possible;
     private final long[] taken;
     private final long[] demand;
+private final IntUnaryOperator soleDriver;
     private final Map<Integer, Long> bounds = new HashMap<>();
     private final Map<Integer, Long> supplies = new HashMap<>();
 
@@ -34,8 +37,9 @@ final class DemandBound {
         }
     }
 
-    /** Each possible transition has its tokens beside those that are {@code taken}. Together they take {@code demand}. */
-    DemandBound(Take[][] takes, CrowdingSearch.Tokens tokens, BitSet possible, long[] taken, long[] demand) {
+    /** Each possible transition has its tokens beside those that are {@code taken}. Together they take {@code demand}. A transition that has no {@code soleDriver} is its own. */
+DemandBound(Take[][] takes, CrowdingSearch.Tokens tokens, BitSet possible, long[] taken, long[] demand, IntUnaryOperator soleDriver) {
+this.soleDriver = soleDriver;
         this.takes = takes;
         this.tokens = tokens;
         this.possible = possible;
@@ -45,22 +49,42 @@ final class DemandBound {
 
     /** Groups by the place with the least demand, such as a part, and by the most overdrawn, such as a shared tool. */
     long of(int place) {
-        return bounds.computeIfAbsent(
-                place,
-                _ -> Math.min(
-                        grouped(place, Comparator.comparingLong(need -> demand[need.place()])),
-                        grouped(
-                                place,
-                                Comparator.comparingDouble(
-                                        need -> (double) supplyOf(need.place()) / demand[need.place()]))));
-    }
+        return bounds.computeIfAbsent(place, _ -> {
+Map<Integer, Long> own = new HashMap<>();
+Map<Integer, Long> inherited = new HashMap<>();
+for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
+long weight = weightOf(taker, place);
+if (weight > 0) {
+own.put(taker, weight);
+inherited.merge(limiterOf(taker, place), weight, Long::sum);
+}
+}
+return own.equals(inherited) ? of(place, own) : Math.min(of(place, own), of(place, inherited));
+});
+}
 
-    private long grouped(int place, Comparator<Take> preference) {
-        Map<Integer, Group> groups = new HashMap<>();
-        long bound = 0;
-        for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
-            long weight = weightOf(taker, place);
-            List<Take> needs = weight == 0 ? List.of() : overdrawnNeeds(taker, place);
+private long of(int place, Map<Integer, Long> weights) {
+return Math.min(grouped(place, weights, Comparator.comparingLong(need -> demand[need.place()])),
+grouped(place, weights, Comparator.comparingDouble(need -> (double) supplyOf(need.place()) / demand[need.place()])));
+}
+
+private int limiterOf(int taker, int place) {
+int limiter = taker;
+while (soleDriver.applyAsInt(limiter) != limiter) {
+limiter = soleDriver.applyAsInt(limiter);
+if (!overdrawnNeeds(limiter, place).isEmpty()) {
+return limiter;
+}
+}
+return taker;
+}
+
+private long grouped(int place, Map<Integer, Long> weights, Comparator<Take> preference) {
+Map<Integer, Group> groups = new HashMap<>();
+long bound = 0;
+for (Map.Entry<Integer, Long> taker : weights.entrySet()) {
+long weight = taker.getValue();
+List<Take> needs = overdrawnNeeds(taker.getKey(), place);
             if (needs.isEmpty()) {
                 bound += weight;
             } else {

@@ -52,7 +52,7 @@ final class BreadthFirstPaths implements PathSearch {
     private final MemoryAccount memory;
     private final StateExpander expander;
     private final StateFiles queue;
-    private final StateBuffer successors = new StateBuffer();
+    private final StateBuffer successors = new StateBuffer(this::payFor);
     private final long[] chunk;
     private final long[] chunkPositions = new long[CHUNK_STATES];
     private final Repeats repeats;
@@ -78,6 +78,7 @@ final class BreadthFirstPaths implements PathSearch {
     private long expanded;
     private long levelEnd;
     private int depth;
+private long successorBytes;
 
     private record Met(Goal goal, long position) {}
 
@@ -191,7 +192,14 @@ final class BreadthFirstPaths implements PathSearch {
         expanded = chunkPositions[done - 1] + 1;
     }
 
-    /** Returns how many of the chunk's states are left. */
+    /** The successors of a chunk are needed together. They may double before the next call, in an array that doubles. */
+private void payFor(StateBuffer crowded) {
+long more = Math.max(0, 4L * Long.BYTES * crowded.length() - successorBytes);
+memory.take(more);
+successorBytes += more;
+}
+
+/** Returns how many of the chunk's states are left. */
     private int dropRepeats(int count) {
         int left = 0;
         for (int index = 0; index < count; index++) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.untimed;
 
+import org.reachline.platform.memory.MemoryAccount;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -51,10 +52,14 @@ final class PackedShards implements MemoryShards {
     private final StateLog log;
     private final StateQueue pending;
     private final VisitedSet visited;
-    private final StateBuffer buffer = new StateBuffer();
+    private final StateBuffer buffer = new StateBuffer(this::takeInEarly);
     private final long[] chunk;
     private final long[] states;
     private final MemoryPool memory;
+
+/** Pays for the successors of very wide steps while they wait to leave. */
+private final MemoryAccount crowds;
+
     private final Queue<PackedPart> listedParts = new ArrayDeque<>();
     private boolean expectsParts;
     private int mostListedBytes = -1;
@@ -79,6 +84,7 @@ final class PackedShards implements MemoryShards {
         this.portions = portions;
         this.task = task;
         this.memory = memory;
+crowds = new MemoryAccount(memory);
         this.graph = graph;
         shape = StateWidths.of(graph);
         codec = new BatchCodec(shape);
@@ -187,7 +193,13 @@ final class PackedShards implements MemoryShards {
         return any;
     }
 
-    private void addSuccessors(long[] successors, int count) {
+    private void takeInEarly(StateBuffer crowded) {
+addSuccessors(crowded.words(), crowded.length() / shape.words());
+crowded.setLength(0);
+crowds.take(Math.max(0, routes.successors().bytesToLeave() - crowds.heldBytes()));
+}
+
+private void addSuccessors(long[] successors, int count) {
         pending.add(successors, keepNew(successors, routes.successors().takeForeign(successors, count)));
     }
 
@@ -248,6 +260,9 @@ final class PackedShards implements MemoryShards {
         routes.successors().drain(outlet);
         routes.known().drain(outlet);
         routes.pending().drain(outlet);
+if (crowds.heldBytes() > 0) {
+crowds.giveBack(crowds.heldBytes());
+}
     }
 
     private boolean releaseIfForeign(long[] state) {
@@ -335,7 +350,8 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public void close() {
-        visited.close();
+        crowds.close();
+visited.close();
         pending.close();
     }
 }

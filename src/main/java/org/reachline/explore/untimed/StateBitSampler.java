@@ -19,7 +19,7 @@ final class StateBitSampler {
     private final StateGraph graph;
     private final int words;
     private final BitCensus census;
-    private final StateBuffer successors = new StateBuffer();
+    private final StateBuffer successors = new StateBuffer(crowded -> crowded.setLength(0));
     private final SplittableRandom random = new SplittableRandom(0);
     private StateExpander expander;
 

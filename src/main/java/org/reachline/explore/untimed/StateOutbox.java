@@ -55,7 +55,12 @@ final class StateOutbox {
         return waitingWords == 0;
     }
 
-    boolean isLarge() {
+    /** Returns the most that the waiting states take, in buffers that double and in their batches. */
+long bytesToLeave() {
+return 3L * Long.BYTES * waitingWords;
+}
+
+boolean isLarge() {
         return waitingWords >= LARGE_WORDS + LARGE_WORDS_PER_OWNER * lengths.length;
     }
 

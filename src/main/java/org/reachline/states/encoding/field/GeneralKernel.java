@@ -72,7 +72,7 @@ final class GeneralKernel implements Kernel {
             if (!packing.append(target, hint, out)) {
                 throw new OutgrownException(packing.unpack(block, index));
             }
-            out.thinIfCrowded(0, packed.length);
+            out.relieveIfCrowded(packed.length);
             return true;
         });
     }

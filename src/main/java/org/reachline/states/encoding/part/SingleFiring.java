@@ -57,14 +57,14 @@ final class SingleFiring implements Firing {
             if (steps == null) {
                 memory.visit(known, block, index, step -> {
                     append(step, starter, block, index, out);
-                    out.thinIfCrowded(0, block.words());
+                    out.relieveIfCrowded(block.words());
                 });
             } else {
                 for (StepMemory.Effect[] step : steps) {
                     append(step, starter, block, index, out);
                 }
                 if (steps.length > 1) {
-                    out.thinIfCrowded(0, block.words());
+                    out.relieveIfCrowded(block.words());
                 }
             }
         }

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.model.canonical.PlaceFamilies;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -21,10 +22,7 @@ import org.reachline.model.ordering.DisjointSets;
 final class Counters {
     private final Model model;
 
-    /** For each configuration, the number of its first place among those of all. */
-    private final int[] firstPlaces;
-
-    private final DisjointSets kept;
+    private final PlaceFamilies families;
     private final int[] order;
 
     /** The moves that may change a counter. */
@@ -37,25 +35,10 @@ final class Counters {
 
     Counters(Model model) {
         this.model = model;
-        List<Configuration> nets = model.configurations();
-        firstPlaces = new int[nets.size() + 1];
-        for (int index = 0; index < nets.size(); index++) {
-            firstPlaces[index + 1] =
-                    firstPlaces[index] + nets.get(index).places().size();
-        }
-        kept = new DisjointSets(firstPlaces[nets.size()]);
-        for (Switch change : model.switches()) {
-            change.kept()
-                    .forEach(place -> kept.join(
-                            firstPlaces[change.source()] + place.source(),
-                            firstPlaces[change.target()] + place.target()));
-        }
-        int[] largest = new int[firstPlaces[nets.size()]];
-        IntStream.range(0, nets.size()).forEach(index -> noteNumbers(index, largest));
-        order = IntStream.range(0, largest.length)
-                .filter(place -> kept.leastWith(place) == place)
-                .boxed()
-                .sorted(Comparator.comparingInt(place -> -largest[place]))
+        families = new PlaceFamilies(model);
+int[] largest = new int[families.limit()];
+IntStream.range(0, model.configurations().size()).forEach(index -> noteNumbers(index, largest));
+order = families.all().boxed().sorted(Comparator.comparingInt(place -> -largest[place]))
                 .mapToInt(place -> place)
                 .toArray();
     }
@@ -78,7 +61,7 @@ final class Counters {
     private void noteNumbers(int configuration, int[] largest) {
         Configuration net = model.configurations().get(configuration);
         BiConsumer<Integer, Integer> note = (place, number) -> {
-            int counter = counterOf(configuration, place);
+            int counter = families.of(configuration, place);
             largest[counter] = Math.max(largest[counter], number);
         };
         IntStream.range(0, net.places().size())
@@ -108,30 +91,27 @@ final class Counters {
 
     private long gain(int counter, int configuration, Transition transition) {
         return transition.puts().stream()
-                        .filter(put -> counterOf(configuration, put.place()) == counter)
+                        .filter(put -> families.of(configuration, put.place()) == counter)
                         .mapToLong(Transition.Put::weight)
                         .sum()
                 - transition.takes().stream()
-                        .filter(take -> counterOf(configuration, take.place()) == counter)
+                        .filter(take -> families.of(configuration, take.place()) == counter)
                         .mapToLong(Transition.Take::weight)
                         .sum();
     }
 
     private boolean resets(Switch change, int counter) {
         long carried = change.kept().stream()
-                .filter(place -> counterOf(change.source(), place.source()) == counter)
+                .filter(place -> families.of(change.source(), place.source()) == counter)
                 .count();
         return change.target() != Switch.OUTSIDE
                 && (carried != placesIn(change.source(), counter) || carried != placesIn(change.target(), counter));
     }
 
     private long placesIn(int configuration, int counter) {
-        return IntStream.range(firstPlaces[configuration], firstPlaces[configuration + 1])
-                .filter(place -> kept.leastWith(place) == counter)
+        return IntStream.range(0, model.configurations().get(configuration).places().size()).filter(place -> families.of(configuration, place) == counter)
                 .count();
     }
 
-    private int counterOf(int configuration, int place) {
-        return kept.leastWith(firstPlaces[configuration] + place);
-    }
+    
 }

@@ -11,7 +11,7 @@ public final class Meter implements AutoCloseable {
     private static final long RESERVATION_BYTES = 1 << 20;
 
     private final List<MemoryPool> pools;
-    private final Runnable poll;
+    private Runnable poll;
     private long work;
     private long nextPoll = WORK_BETWEEN_POLLS;
     private long upkeepSincePoll;
@@ -121,6 +121,8 @@ public final class Meter implements AutoCloseable {
 
     @Override
     public void close() {
+// Levels that outlive it hold it, and the poll holds all that the composition has built.
+poll = () -> {};
         usedBytes = 0;
         releaseUnused();
     }

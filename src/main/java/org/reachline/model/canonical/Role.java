@@ -10,6 +10,8 @@ enum Role {
     INVARIANT,
     SWITCH,
     KEPT_PLACE,
+FAMILY,
+KEPT_FAMILIES,
     NOT,
     AND,
     OR,

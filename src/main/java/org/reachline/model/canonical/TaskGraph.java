@@ -21,9 +21,9 @@ final class TaskGraph {
         for (Configuration configuration : task.model().configurations()) {
             nets.add(new NetGraph(graph, configuration, task.entries().contains(nets.size())));
         }
-        int[] switches =
-                task.model().switches().stream().mapToInt(this::addSwitch).toArray();
-        ClaimGraph claimGraph = new ClaimGraph(graph, nets);
+        KeptPlaceGraph kept = new KeptPlaceGraph(graph, nets, task.model());
+int[] switches = task.model().switches().stream().mapToInt(change -> addSwitch(change, kept)).toArray();
+ClaimGraph claimGraph = new ClaimGraph(graph, nets);
         int[] claims = task.claims().stream().mapToInt(claimGraph::add).toArray();
         int[] ranks = graph.canonicalRanks();
         return new TaskOrder(
@@ -34,7 +34,7 @@ final class TaskGraph {
                 graph.isSymmetric());
     }
 
-    private int addSwitch(Switch change) {
+    private int addSwitch(Switch change, KeptPlaceGraph kept) {
         int vertex = graph.addVertex(Role.SWITCH.hash((change.urgent() ? 1 : 0) + (change.deadEnd() ? 2 : 0)));
         NetGraph source = nets.get(change.source());
         graph.addEdge(vertex, source.root(), Role.SOURCE.hash());
@@ -42,12 +42,7 @@ final class TaskGraph {
         if (change.target() != Switch.OUTSIDE) {
             NetGraph target = nets.get(change.target());
             graph.addEdge(vertex, target.root(), Role.TARGET.hash());
-            for (Switch.KeptPlace kept : change.kept()) {
-                int pair = graph.addVertex(Role.KEPT_PLACE.hash(kept.keepsClock() ? 1 : 0));
-                graph.addEdge(vertex, pair, Role.PART.hash());
-                graph.addEdge(pair, source.place(kept.source()), Role.SOURCE.hash());
-                graph.addEdge(pair, target.place(kept.target()), Role.TARGET.hash());
-            }
+            kept.add(change, vertex);
         }
         return vertex;
     }

@@ -81,9 +81,9 @@ public final class NumberWriter {
     /** Writes how many parts there are, and then each, in an order that depends only on their contents. */
     public <T> NumberWriter writeUnordered(Collection<T> parts, BiConsumer<T, NumberWriter> writePart) {
         List<byte[]> written = new ArrayList<>(parts.size());
-        for (T part : parts) {
-            NumberWriter writer = new NumberWriter();
-            writePart.accept(part, writer);
+        NumberWriter writer = new NumberWriter();
+for (T part : parts) {
+writePart.accept(part, writer.clear());
             written.add(writer.toBytes());
         }
         written.sort(Arrays::compareUnsigned);

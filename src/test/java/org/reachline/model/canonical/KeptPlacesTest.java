@@ -30,7 +30,7 @@ class KeptPlacesTest {
     }
 
     @Test
-    @KnownIssue(because = "each place that a switch keeps is a vertex", failsWith = "bytes allocated")
+    
     void theCanonicalFormTakesLittleMoreHeapThanTheTask() {
         Task task = modes(20);
         long kept = task.model().switches().stream()

@@ -46,7 +46,6 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.semantics.step.Stepper;
 import org.reachline.semantics.step.SuccessorLister;
 import org.reachline.states.encoding.probe.Probe;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -132,7 +131,6 @@ final class RivalTransitionsTest {
 
     /** Whether a part is kept or lifted, one entry is logged for it. The lamp's token is never in danger. */
     @Test
-    
     void followersOfRivalsThatShareASupplyCostFewTries() {
         Line line = new Line(
                 "a log",

@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
@@ -97,7 +101,7 @@ public final class ClaimJudge {
         return List.copyOf(verdicts);
     }
 
-    /** Returns the indexes of the claims, with those of one local property together. */
+    /** Returns the indexes of the claims, with those of one local property together. Cheap ones come first, so that a time limit costs the fewest. */
     private List<List<Integer>> byProperty() {
         Map<Object, List<Integer>> groups = new LinkedHashMap<>();
         for (int index = 0; index < task.claims().size(); index++) {
@@ -106,7 +110,12 @@ public final class ClaimJudge {
                             claim.scope().isLocal() ? SharedCheck.sharedPart(claim) : index, _ -> new ArrayList<>())
                     .add(index);
         }
-        return new ArrayList<>(observer.sharing().inOrder(List.copyOf(groups.values())));
+        ListMultimap<ClaimCost, List<Integer>> byCost = Multimaps.index(
+                observer.sharing().inOrder(List.copyOf(groups.values())),
+                claims -> ClaimCost.of(task.claims().get(claims.getFirst())));
+        return Stream.of(ClaimCost.values())
+                .flatMap(cost -> byCost.get(cost).stream())
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     /** The observer hears of the last verdict before its trace is sought, or else when it turns out to need none. */

@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.model.canonical.PlaceFamilies;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +12,7 @@ import org.reachline.model.Model;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.model.ordering.DisjointSets;
+import org.reachline.model.canonical.PlaceFamilies;
 
 /**
  * A model's <i>counters</i>: the tokens of a place, and of those that switches keep it as. A cycle that raises one also
@@ -36,9 +35,11 @@ final class Counters {
     Counters(Model model) {
         this.model = model;
         families = new PlaceFamilies(model);
-int[] largest = new int[families.limit()];
-IntStream.range(0, model.configurations().size()).forEach(index -> noteNumbers(index, largest));
-order = families.all().boxed().sorted(Comparator.comparingInt(place -> -largest[place]))
+        int[] largest = new int[families.limit()];
+        IntStream.range(0, model.configurations().size()).forEach(index -> noteNumbers(index, largest));
+        order = families.all()
+                .boxed()
+                .sorted(Comparator.comparingInt(place -> -largest[place]))
                 .mapToInt(place -> place)
                 .toArray();
     }
@@ -109,9 +110,9 @@ order = families.all().boxed().sorted(Comparator.comparingInt(place -> -largest[
     }
 
     private long placesIn(int configuration, int counter) {
-        return IntStream.range(0, model.configurations().get(configuration).places().size()).filter(place -> families.of(configuration, place) == counter)
+        return IntStream.range(
+                        0, model.configurations().get(configuration).places().size())
+                .filter(place -> families.of(configuration, place) == counter)
                 .count();
     }
-
-    
 }

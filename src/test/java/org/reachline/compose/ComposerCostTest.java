@@ -163,7 +163,6 @@ class ComposerCostTest {
 
     /** All that a composition has built hangs on what polls its budget. The pool has had that memory back. */
     @Test
-    
     void aGraphThatWaitsToBeKeptDoesNotHoldOnToItsComposition() {
         List<AtomicLong> polls = new ArrayList<>(List.of(new AtomicLong()));
         WeakReference<AtomicLong> heldByBudget = new WeakReference<>(polls.getFirst());

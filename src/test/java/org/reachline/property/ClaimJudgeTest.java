@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -13,8 +14,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
+import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -22,6 +27,7 @@ import org.reachline.model.task.Work;
 import org.reachline.platform.store.Cbor;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.CyclingLines;
+import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
 class ClaimJudgeTest {
@@ -94,5 +100,29 @@ class ClaimJudgeTest {
                 new SetOperation.AtRest())) {
             assertThat(Cbor.read(Cbor.write(operation), SetOperation.class)).isEqualTo(operation);
         }
+    }
+
+    @Test
+    void claimsAreJudgedFromTheCheapestKindToTheDearest() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module M { place a = 1, b  transition go : a[1, 2] -> b  transition back : b[1, 2] -> a }
+                configuration C { instance m : M }
+                property third : m.a leads to m.b  property second : AG EF m.a  property first : EF m.b"""));
+        Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+        Interpreter interpreter = new Interpreter(task.model());
+        List<String> judged = new ArrayList<>();
+
+        var _ = ClaimJudge.judge(
+                task,
+                new InterpretedSets(interpreter, interpreter.initial()),
+                new ClaimJudge.Observer() {
+                    @Override
+                    public void judging(ClaimAtHand claim, List<Verdict> soFar) {
+                        judged.add(parsed.properties().get(claim.number() - 1).name());
+                    }
+                },
+                false);
+
+        assertThat(judged).containsExactly("first", "second", "third");
     }
 }

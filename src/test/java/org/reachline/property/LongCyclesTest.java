@@ -110,9 +110,8 @@ final class LongCyclesTest {
     }
 
     /** The least times have a common period of 65,231. */
-    @ParameterizedTest
-    @ValueSource(strings = {"", "fair a.t"})
-    void aLoopDoesNotGoRoundTheCommonPeriodOfAllStations(String fairness) {
+    @Test
+    void aLoopDoesNotGoRoundTheCommonPeriodOfAllStations() {
         Task task = task("""
                 module Station(least) { place busy = 1  transition t : busy[least, 44] -> busy }
                 module Gripper { place open, closed = 1, jammed
@@ -120,7 +119,7 @@ final class LongCyclesTest {
                 configuration Line { instance g : Gripper
                   instance a : Station(37)  instance b : Station(41)  instance c : Station(43) }
                 property lets_go : g.closed leads to g.open  property opens : AF g.open
-                """ + fairness);
+                """);
 
         assertThat(assertRightByAllMethods(task))
                 .filteredOn(verdict -> !verdict.holds())

@@ -12,6 +12,7 @@ import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.TraceAllowance;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 
@@ -25,13 +26,15 @@ final class ComposingBudget implements Budget {
     private final PlannedRun run;
     private final CheckOptions options;
     private final WorkClock clock = new WorkClock();
+    private final TraceAllowance traces;
     private volatile long moments;
     private volatile long countedStates = Long.MAX_VALUE;
     private volatile boolean allKnown;
     private boolean nextPollHasAll;
     private volatile @Nullable ClaimAtHand judging;
 
-    ComposingBudget(PlannedRun run, CheckOptions options) {
+    ComposingBudget(PlannedRun run, CheckOptions options, TraceAllowance traces) {
+        this.traces = traces;
         this.run = run;
         this.options = options;
     }
@@ -64,6 +67,11 @@ final class ComposingBudget implements Budget {
         allKnown = nextPollHasAll;
         Interruption.awaitEndOfPause();
         run.throwIfCancelled();
+        if (traces.isSpent(clock.millis())) {
+            // The answer so far stands.
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.OVER_BUDGET, "composition gave up its search for traces");
+        }
         if (options.method() == CheckOptions.Method.COMPOSE) {
             requireHeadway(clock.millis(), states());
         }
@@ -79,6 +87,9 @@ final class ComposingBudget implements Budget {
         Answer soFar = new Answer(outcome, Source.COMPOSED, used);
         countedStates = soFar.states();
         run.showInterim(soFar);
+        if (outcome.knowsTimeLocks() && run.shared.addedTo(outcome).undecidedClaims() == 0) {
+            traces.begin(clock.millis());
+        }
     }
 
     @Override

@@ -28,6 +28,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
+import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.MarkingDiagram;
@@ -238,7 +239,7 @@ final class PlannedRun implements TaskRun {
 
     /** Says that the calling thread composes from now on. */
     Budget beginComposing() {
-        ComposingBudget budget = new ComposingBudget(this, options);
+        ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
         composition = budget;
         return budget;
     }

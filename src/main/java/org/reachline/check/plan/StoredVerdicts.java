@@ -1,12 +1,8 @@
 package org.reachline.check.plan;
 
-import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
@@ -14,10 +10,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.reachline.model.Claim;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -32,7 +32,7 @@ final class StoredVerdicts {
     private static final byte[] KIND = "verdicts 2 ".getBytes(StandardCharsets.US_ASCII);
 
     /** Beyond this many, or the moves of one result, the oldest are forgotten. So many fit into one value of a cluster's store. */
-private static final int MOST_ENTRIES = 100_000;
+    private static final int MOST_ENTRIES = 100_000;
 
     private final WriteBehind store;
 
@@ -44,8 +44,10 @@ private static final int MOST_ENTRIES = 100_000;
      */
     record Entry(byte[] question, long least, long limit, Verdict verdict) {
         static Entry of(VerdictKey key, Claim claim, Verdict own) {
-Verdict verdict = key.toStore().apply(own);
-return claim instanceof Claim.LeadsTo leads ? new Entry(key.question(), leads.least(), leads.limit(), verdict) : new Entry(key.question(), 0, 0, verdict);
+            Verdict verdict = key.toStore().apply(own);
+            return claim instanceof Claim.LeadsTo leads
+                    ? new Entry(key.question(), leads.least(), leads.limit(), verdict)
+                    : new Entry(key.question(), 0, 0, verdict);
         }
 
         /** Returns the verdict on a claim with the same question, unless its bounds call for a trace that is not here. */
@@ -76,40 +78,50 @@ return claim instanceof Claim.LeadsTo leads ? new Entry(key.question(), leads.le
             return Collections.nCopies(task.claims().size(), Verdict.UNDECIDED);
         }
         Function<Claim, VerdictKey> plain = VerdictKey.plain(task, dynamics);
-List<Verdict> verdicts = new ArrayList<>(Lists.transform(task.claims(), claim -> find(known, plain.apply(claim), claim)));
-for (int index : toReorder(task, dynamics, open -> verdicts.get(open).equals(Verdict.UNDECIDED))) {
-Claim claim = task.claims().get(index);
-verdicts.set(index, find(known, VerdictKey.reordered(task, dynamics, claim), claim));
-}
-return verdicts;
-}
+        List<Verdict> verdicts =
+                new ArrayList<>(Lists.transform(task.claims(), claim -> find(known, plain.apply(claim), claim)));
+        for (int index : toReorder(task, dynamics, open -> verdicts.get(open).equals(Verdict.UNDECIDED))) {
+            Claim claim = task.claims().get(index);
+            verdicts.set(index, find(known, VerdictKey.reordered(task, dynamics, claim), claim));
+        }
+        return verdicts;
+    }
 
-private static Verdict find(ListMultimap<ByteBuffer, Entry> known, VerdictKey key, Claim claim) {
-return known.get(ByteBuffer.wrap(key.question())).stream().flatMap(entry -> entry.verdictOn(claim).stream()).findFirst().map(key.fromStore()).orElse(Verdict.UNDECIDED);
-}
+    private static Verdict find(ListMultimap<ByteBuffer, Entry> known, VerdictKey key, Claim claim) {
+        return known.get(ByteBuffer.wrap(key.question())).stream()
+                .flatMap(entry -> entry.verdictOn(claim).stream())
+                .findFirst()
+                .map(key.fromStore())
+                .orElse(Verdict.UNDECIDED);
+    }
 
-/** Chooses the claims that get a second key. A module's property is put to all its stations anyway, so local ones come last. */
-private static int[] toReorder(Task task, TaskDynamics dynamics, IntPredicate wanted) {
-return IntStream.range(0, task.claims().size()).filter(wanted).boxed()
-.sorted(Comparator.comparing(index -> task.claims().get(index).scope().isLocal()))
-.limit(VerdictKey.mostReordered(dynamics)).mapToInt(index -> index).toArray();
-}
+    /** Chooses the claims that get a second key. A module's property is put to all its stations anyway, so local ones come last. */
+    private static int[] toReorder(Task task, TaskDynamics dynamics, IntPredicate wanted) {
+        return IntStream.range(0, task.claims().size())
+                .filter(wanted)
+                .boxed()
+                .sorted(Comparator.comparing(
+                        index -> task.claims().get(index).scope().isLocal()))
+                .limit(VerdictKey.mostReordered(dynamics))
+                .mapToInt(index -> index)
+                .toArray();
+    }
 
     /** Takes a verdict for each of a task's claims, and keeps those that no other run could improve on. */
     void add(Task task, List<Verdict> verdicts) {
         TaskDynamics dynamics = TaskDynamics.of(task);
         List<Entry> entries = new ArrayList<>();
         Function<Claim, VerdictKey> plain = VerdictKey.plain(task, dynamics);
-Streams.forEachPair(task.claims().stream(), verdicts.stream(), (claim, verdict) -> {
-if (isFinal(verdict)) {
-entries.add(Entry.of(plain.apply(claim), claim, verdict));
-}
-});
-for (int index : toReorder(task, dynamics, judged -> isFinal(verdicts.get(judged)))) {
-Claim claim = task.claims().get(index);
-entries.add(Entry.of(VerdictKey.reordered(task, dynamics, claim), claim, verdicts.get(index)));
-}
-store.update(key(dynamics), stored -> Cbor.write(new Entries(followedBy(entries, entriesOf(stored)))));
+        Streams.forEachPair(task.claims().stream(), verdicts.stream(), (claim, verdict) -> {
+            if (isFinal(verdict)) {
+                entries.add(Entry.of(plain.apply(claim), claim, verdict));
+            }
+        });
+        for (int index : toReorder(task, dynamics, judged -> isFinal(verdicts.get(judged)))) {
+            Claim claim = task.claims().get(index);
+            entries.add(Entry.of(VerdictKey.reordered(task, dynamics, claim), claim, verdicts.get(index)));
+        }
+        store.update(key(dynamics), stored -> Cbor.write(new Entries(followedBy(entries, entriesOf(stored)))));
     }
 
     private static List<Entry> followedBy(List<Entry> fresh, List<Entry> old) {

@@ -87,10 +87,10 @@ final class TaskAnswerer {
         try {
             Answer answer = answer(decoded, options, run);
             if (answer.outcome().complete()) {
-// A time limit may fall while the store is at work.
-run.showInterim(answer);
-}
-return stored.join().orElseGet(() -> {
+                // A time limit may fall while the store is at work.
+                run.showInterim(answer);
+            }
+            return stored.join().orElseGet(() -> {
                 var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
                 return answer;
             });

@@ -1,10 +1,10 @@
 package org.reachline.check.plan;
 
-import com.google.common.hash.Hashing;
-import java.util.function.Function;
 import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.reachline.model.Claim;
@@ -23,37 +23,47 @@ import org.reachline.model.task.Verdict;
  */
 record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator<Verdict> fromStore) {
     /** Ordering a symmetric task takes time in about the square of its bytes. This allows 16 times for 16 KiB. */
-private static final long REORDERING_WORK = 1L << 32;
+    private static final long REORDERING_WORK = 1L << 32;
 
-/** A larger task takes too long to be ordered anew for any claim. */
-private static final int MOST_REORDERED_BYTES = 16 << 10;
+    /** A larger task takes too long to be ordered anew for any claim. */
+    private static final int MOST_REORDERED_BYTES = 16 << 10;
 
-/** Gives each claim of a task its key under the task's own order, which costs little. */
-static Function<Claim, VerdictKey> plain(Task task, TaskDynamics dynamics) {
-Supplier<Model> form = Suppliers.memoize(() -> CanonicalTask.decode(dynamics.bytes()).model());
-return claim -> new VerdictKey(Hashing.sha256().hashBytes(dynamics.bytesOf(withoutBounds(claim))).asBytes(), UnaryOperator.identity(), UnaryOperator.identity())
-.seenFrom(task, dynamics.numbering(), form);
-}
+    /** Gives each claim of a task its key under the task's own order, which costs little. */
+    static Function<Claim, VerdictKey> plain(Task task, TaskDynamics dynamics) {
+        Supplier<Model> form =
+                Suppliers.memoize(() -> CanonicalTask.decode(dynamics.bytes()).model());
+        return claim -> new VerdictKey(
+                        Hashing.sha256()
+                                .hashBytes(dynamics.bytesOf(withoutBounds(claim)))
+                                .asBytes(),
+                        UnaryOperator.identity(),
+                        UnaryOperator.identity())
+                .seenFrom(task, dynamics.numbering(), form);
+    }
 
-/** Returns for how many claims of one task a {@link #reordered} key is worth its cost. */
-static long mostReordered(TaskDynamics dynamics) {
-long bytes = dynamics.bytes().length;
-return dynamics.canonical().isSymmetric() && bytes <= MOST_REORDERED_BYTES ? REORDERING_WORK / bytes / bytes : 0;
-}
+    /** Returns for how many claims of one task a {@link #reordered} key is worth its cost. */
+    static long mostReordered(TaskDynamics dynamics) {
+        long bytes = dynamics.bytes().length;
+        return dynamics.canonical().isSymmetric() && bytes <= MOST_REORDERED_BYTES
+                ? REORDERING_WORK / bytes / bytes
+                : 0;
+    }
 
-/**
+    /**
      * Where a task has equal stations, the order of the text decides which of them comes first. This first gives the claim its say
      * in the order, which makes the key the same whichever station it names.
      */
-static VerdictKey reordered(Task task, TaskDynamics dynamics, Claim claim) {
+    static VerdictKey reordered(Task task, TaskDynamics dynamics, Claim claim) {
 
-CanonicalTask alone = CanonicalTask.of(task.withClaims(List.of(withoutBounds(claim))));
-Task ordered = CanonicalTask.decode(alone.bytes());
-TaskDynamics same = TaskDynamics.of(ordered);
-return Arrays.equals(same.bytes(), dynamics.bytes())
-? plain(ordered, same).apply(ordered.claims().getFirst()).seenFrom(task, alone.numbering(), ordered::model)
-: plain(task, dynamics).apply(claim);
-}
+        CanonicalTask alone = CanonicalTask.of(task.withClaims(List.of(withoutBounds(claim))));
+        Task ordered = CanonicalTask.decode(alone.bytes());
+        TaskDynamics same = TaskDynamics.of(ordered);
+        return Arrays.equals(same.bytes(), dynamics.bytes())
+                ? plain(ordered, same)
+                        .apply(ordered.claims().getFirst())
+                        .seenFrom(task, alone.numbering(), ordered::model)
+                : plain(task, dynamics).apply(claim);
+    }
 
     /** Returns the claim that the same search judges, whatever this one's bounds are. */
     static Claim withoutBounds(Claim claim) {
@@ -66,8 +76,6 @@ return Arrays.equals(same.bytes(), dynamics.bytes())
                         leads.scope())
                 : claim;
     }
-
-    
 
     /** Takes this for a key of a canonical form, and returns that of a task with the form. */
     private VerdictKey seenFrom(Task task, CanonicalNumbering numbering, Supplier<Model> form) {

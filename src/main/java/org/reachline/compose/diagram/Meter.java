@@ -121,8 +121,8 @@ public final class Meter implements AutoCloseable {
 
     @Override
     public void close() {
-// Levels that outlive it hold it, and the poll holds all that the composition has built.
-poll = () -> {};
+        // Levels that outlive it hold it, and the poll holds all that the composition has built.
+        poll = () -> {};
         usedBytes = 0;
         releaseUnused();
     }

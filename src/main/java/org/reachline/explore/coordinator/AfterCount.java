@@ -238,7 +238,8 @@ final class AfterCount implements AutoCloseable {
         running.start("sets", code, next);
     }
 
-    private void end() {
+    /** Ends with what it has. */
+    void end() {
         then.accept(new Findings(verdicts, timeLocks));
     }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
@@ -29,6 +30,8 @@ import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Share;
+import org.reachline.model.task.TraceAllowance;
+import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
@@ -45,7 +48,7 @@ public final class Coordinator extends Actor {
     private static final long PROOF_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long INTERIM_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** The effort for the paths of a search that has no verdict. */
+    /** The effort for the paths of a search that has no verdict, or has spent its {@link TraceAllowance}. */
     private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
     private final SearchSession session;
@@ -73,6 +76,7 @@ public final class Coordinator extends Actor {
     private AfterCount.@Nullable Findings judged;
 
     private long interimNanos;
+    private TraceAllowance allowance;
     private @Nullable Paths paths;
     private @Nullable Tracing tracing;
 
@@ -127,6 +131,7 @@ public final class Coordinator extends Actor {
         contest = new EncodingContest(session, ledger, handle);
         kept = new KeptStart(session, waves, handle);
         startNanos = session.nanoTime();
+        allowance = new TraceAllowance(session.environment().limits().traceMillis());
         Runnable start = () -> recovery.findNewest(this::startFrom);
         if (checkpoints.committed().isEmpty()) {
             execute(() -> kept.lookUp(this, options, start));
@@ -267,6 +272,10 @@ public final class Coordinator extends Actor {
             session.space().refuseIfUnbounded();
         }
         long restNanos = waves.advance();
+        if (afterCount != null && tracesAreOverdue()) {
+            afterCount.end();
+            return 0;
+        }
         if (afterCount != null && afterCount.advance()) {
             return 0;
         }
@@ -312,6 +321,7 @@ public final class Coordinator extends Actor {
     private void restartWith(Runnable afterDismissal) {
         restart = null;
         judged = null;
+        allowance = new TraceAllowance(session.environment().limits().traceMillis());
         scouting.stop();
         contest.stop();
         endAfterCount();
@@ -337,7 +347,10 @@ public final class Coordinator extends Actor {
         Optional<Crowding> roomier = roomOnOtherNodes();
         trace(goals, Long.MAX_VALUE, witnesses -> {
             Outcome outcome = outcome(shares, witnesses, found);
-            if (!(ownersSeekPaths && outcome.missingPaths() > 0 && seeksPathsAgain(outcome, roomier))) {
+            if (!(ownersSeekPaths
+                    && outcome.missingPaths() > 0
+                    && !tracesAreOverdue()
+                    && seeksPathsAgain(outcome, roomier))) {
                 leave();
                 handle.complete(
                         outcome,
@@ -366,7 +379,18 @@ public final class Coordinator extends Actor {
         return true;
     }
 
+    private boolean tracesAreOverdue() {
+        return allowance.isSpent(handle.progress().cpuMillis());
+    }
+
     private void showInterim(AfterCount.Findings found) {
+        if (found.timeLocks() != null
+                && found.verdicts().size() == session.space().task().claims().size()
+                && IntStream.range(0, found.verdicts().size())
+                        .allMatch(claim -> !found.verdicts().get(claim).equals(Verdict.UNDECIDED)
+                                || handle.sharing().isSettled(claim))) {
+            allowance.begin(handle.progress().cpuMillis());
+        }
         judged = found;
         interimNanos = session.nanoTime();
         handle.showInterim(
@@ -479,7 +503,7 @@ public final class Coordinator extends Actor {
         long beforeNanos = session.nanoTime();
         boolean unfinished = paths().advanceAfterSearch(current.goals());
         handle.show(ledger.traced(session.nanoTime() - beforeNanos));
-        if (!unfinished || paths().visits() > current.mostVisits()) {
+        if (!unfinished || paths().visits() > (tracesAreOverdue() ? MOST_VISITS_AFTER_FAILURE : current.mostVisits())) {
             current.then().accept(paths().witnesses(current.goals()));
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.explore.group;
 
+import org.reachline.model.task.TraceAllowance;
+
 /**
  * The sizes that shape a run. A simulation shrinks them, so that small models take every path.
  *
@@ -11,6 +13,7 @@ package org.reachline.explore.group;
  * @param freeSwaps how many times any search may load its memory from files, however little it finds
  * @param forwardPathNanos for how long paths are sought only forwards, while the owners wait. Until its code is compiled, that
  *     search can take longer than a small count.
+ * @param traceMillis the least {@link TraceAllowance}
  */
 public record SearchLimits(
         long creditBytes,
@@ -19,7 +22,8 @@ public record SearchLimits(
         long aloneNanos,
         long surveyNanos,
         int freeSwaps,
-        long forwardPathNanos) {
-    public static final SearchLimits DEFAULT =
-            new SearchLimits(8 << 20, 20, 48, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
+        long forwardPathNanos,
+        long traceMillis) {
+    public static final SearchLimits DEFAULT = new SearchLimits(
+            8 << 20, 20, 48, 150_000_000, 1_000_000_000, 6, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
 }

@@ -78,7 +78,7 @@ final class BreadthFirstPaths implements PathSearch {
     private long expanded;
     private long levelEnd;
     private int depth;
-private long successorBytes;
+    private long successorBytes;
 
     private record Met(Goal goal, long position) {}
 
@@ -193,13 +193,13 @@ private long successorBytes;
     }
 
     /** The successors of a chunk are needed together. They may double before the next call, in an array that doubles. */
-private void payFor(StateBuffer crowded) {
-long more = Math.max(0, 4L * Long.BYTES * crowded.length() - successorBytes);
-memory.take(more);
-successorBytes += more;
-}
+    private void payFor(StateBuffer crowded) {
+        long more = Math.max(0, 4L * Long.BYTES * crowded.length() - successorBytes);
+        memory.take(more);
+        successorBytes += more;
+    }
 
-/** Returns how many of the chunk's states are left. */
+    /** Returns how many of the chunk's states are left. */
     private int dropRepeats(int count) {
         int left = 0;
         for (int index = 0; index < count; index++) {

@@ -1,6 +1,5 @@
 package org.reachline.explore.untimed;
 
-import org.reachline.platform.memory.MemoryAccount;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -19,6 +18,7 @@ import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.explore.untimed.table.VisitedSet;
 import org.reachline.model.State;
 import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -57,8 +57,8 @@ final class PackedShards implements MemoryShards {
     private final long[] states;
     private final MemoryPool memory;
 
-/** Pays for the successors of very wide steps while they wait to leave. */
-private final MemoryAccount crowds;
+    /** Pays for the successors of very wide steps while they wait to leave. */
+    private final MemoryAccount crowds;
 
     private final Queue<PackedPart> listedParts = new ArrayDeque<>();
     private boolean expectsParts;
@@ -84,7 +84,7 @@ private final MemoryAccount crowds;
         this.portions = portions;
         this.task = task;
         this.memory = memory;
-crowds = new MemoryAccount(memory);
+        crowds = new MemoryAccount(memory);
         this.graph = graph;
         shape = StateWidths.of(graph);
         codec = new BatchCodec(shape);
@@ -194,12 +194,12 @@ crowds = new MemoryAccount(memory);
     }
 
     private void takeInEarly(StateBuffer crowded) {
-addSuccessors(crowded.words(), crowded.length() / shape.words());
-crowded.setLength(0);
-crowds.take(Math.max(0, routes.successors().bytesToLeave() - crowds.heldBytes()));
-}
+        addSuccessors(crowded.words(), crowded.length() / shape.words());
+        crowded.setLength(0);
+        crowds.take(Math.max(0, routes.successors().bytesToLeave() - crowds.heldBytes()));
+    }
 
-private void addSuccessors(long[] successors, int count) {
+    private void addSuccessors(long[] successors, int count) {
         pending.add(successors, keepNew(successors, routes.successors().takeForeign(successors, count)));
     }
 
@@ -260,9 +260,9 @@ private void addSuccessors(long[] successors, int count) {
         routes.successors().drain(outlet);
         routes.known().drain(outlet);
         routes.pending().drain(outlet);
-if (crowds.heldBytes() > 0) {
-crowds.giveBack(crowds.heldBytes());
-}
+        if (crowds.heldBytes() > 0) {
+            crowds.giveBack(crowds.heldBytes());
+        }
     }
 
     private boolean releaseIfForeign(long[] state) {
@@ -351,7 +351,7 @@ crowds.giveBack(crowds.heldBytes());
     @Override
     public void close() {
         crowds.close();
-visited.close();
+        visited.close();
         pending.close();
     }
 }

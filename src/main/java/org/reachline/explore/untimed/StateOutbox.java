@@ -56,11 +56,11 @@ final class StateOutbox {
     }
 
     /** Returns the most that the waiting states take, in buffers that double and in their batches. */
-long bytesToLeave() {
-return 3L * Long.BYTES * waitingWords;
-}
+    long bytesToLeave() {
+        return 3L * Long.BYTES * waitingWords;
+    }
 
-boolean isLarge() {
+    boolean isLarge() {
         return waitingWords >= LARGE_WORDS + LARGE_WORDS_PER_OWNER * lengths.length;
     }
 

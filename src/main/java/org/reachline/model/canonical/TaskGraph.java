@@ -22,8 +22,10 @@ final class TaskGraph {
             nets.add(new NetGraph(graph, configuration, task.entries().contains(nets.size())));
         }
         KeptPlaceGraph kept = new KeptPlaceGraph(graph, nets, task.model());
-int[] switches = task.model().switches().stream().mapToInt(change -> addSwitch(change, kept)).toArray();
-ClaimGraph claimGraph = new ClaimGraph(graph, nets);
+        int[] switches = task.model().switches().stream()
+                .mapToInt(change -> addSwitch(change, kept))
+                .toArray();
+        ClaimGraph claimGraph = new ClaimGraph(graph, nets);
         int[] claims = task.claims().stream().mapToInt(claimGraph::add).toArray();
         int[] ranks = graph.canonicalRanks();
         return new TaskOrder(

@@ -82,8 +82,8 @@ public final class NumberWriter {
     public <T> NumberWriter writeUnordered(Collection<T> parts, BiConsumer<T, NumberWriter> writePart) {
         List<byte[]> written = new ArrayList<>(parts.size());
         NumberWriter writer = new NumberWriter();
-for (T part : parts) {
-writePart.accept(part, writer.clear());
+        for (T part : parts) {
+            writePart.accept(part, writer.clear());
             written.add(writer.toBytes());
         }
         written.sort(Arrays::compareUnsigned);

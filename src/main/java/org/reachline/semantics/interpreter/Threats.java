@@ -1,13 +1,13 @@
 package org.reachline.semantics.interpreter;
 
-import java.util.stream.Stream;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 
@@ -39,34 +39,43 @@ record Threats(
     }
 
     /** A transition that can fire only with one driver may count as a part of that. */
-private long bound(int place) {
-Map<Integer, Long> own = new HashMap<>();
-Map<Integer, Long> byCause = new HashMap<>();
-for (int rival : possible.toList()) {
-long taken = chosen.contains(rival) ? 0 : weight(rival, place);
-if (taken > 0) {
-own.put(rival, taken);
-byCause.merge(contestedCause(rival, place).orElse(rival), taken, Long::sum);
-}
-}
-return Stream.of(own, byCause).distinct()
-.mapToLong(takers -> Math.min(mostTaken(place, takers, Comparator.comparingLong(this::demand)), mostTaken(place, takers, Comparator.comparingDouble(this::coverage))))
-.min().orElseThrow();
-}
+    private long bound(int place) {
+        Map<Integer, Long> own = new HashMap<>();
+        Map<Integer, Long> byCause = new HashMap<>();
+        for (int rival : possible.toList()) {
+            long taken = chosen.contains(rival) ? 0 : weight(rival, place);
+            if (taken > 0) {
+                own.put(rival, taken);
+                byCause.merge(contestedCause(rival, place).orElse(rival), taken, Long::sum);
+            }
+        }
+        return Stream.of(own, byCause)
+                .distinct()
+                .mapToLong(takers -> Math.min(
+                        mostTaken(place, takers, Comparator.comparingLong(this::demand)),
+                        mostTaken(place, takers, Comparator.comparingDouble(this::coverage))))
+                .min()
+                .orElseThrow();
+    }
 
-/** Returns the nearest transition that must join for this one to, and that may lack the tokens of another place. */
-private Optional<Integer> contestedCause(int transition, int place) {
-return Stream.iterate(soleDriver(transition), Optional::isPresent, cause -> cause.flatMap(this::soleDriver))
-.flatMap(Optional::stream)
-.filter(cause -> possible.lackingPlaces(cause, marking).anyMatch(other -> other != place && weight(cause, other) > 0)).findFirst();
-}
+    /** Returns the nearest transition that must join for this one to, and that may lack the tokens of another place. */
+    private Optional<Integer> contestedCause(int transition, int place) {
+        return Stream.iterate(soleDriver(transition), Optional::isPresent, cause -> cause.flatMap(this::soleDriver))
+                .flatMap(Optional::stream)
+                .filter(cause -> possible.lackingPlaces(cause, marking)
+                        .anyMatch(other -> other != place && weight(cause, other) > 0))
+                .findFirst();
+    }
 
-private Optional<Integer> soleDriver(int transition) {
-return net.transition(transition).neededTriggers().stream()
-.filter(drivers -> drivers.stream().noneMatch(chosen::contains))
-.map(drivers -> drivers.stream().filter(possible::contains).distinct().toList())
-.filter(drivers -> drivers.size() == 1).map(List::getFirst).findFirst();
-}
+    private Optional<Integer> soleDriver(int transition) {
+        return net.transition(transition).neededTriggers().stream()
+                .filter(drivers -> drivers.stream().noneMatch(chosen::contains))
+                .map(drivers ->
+                        drivers.stream().filter(possible::contains).distinct().toList())
+                .filter(drivers -> drivers.size() == 1)
+                .map(List::getFirst)
+                .findFirst();
+    }
 
     /**
      * Bounds what those that join can take from a place. Each is counted under one other place that it needs, whose
@@ -76,10 +85,14 @@ return net.transition(transition).neededTriggers().stream()
         Interruption.poll();
         Map<Integer, List<Claim>> claims = new HashMap<>();
         long most = 0;
-takers.forEach((rival, taken) -> {
-int limit = possible.lackingPlaces(rival, marking).filter(other -> other != place && weight(rival, other) > 0).boxed().min(preference).orElse(place);
-claims.computeIfAbsent(limit, _ -> new ArrayList<>()).add(new Claim(taken, weight(rival, limit)));
-});
+        takers.forEach((rival, taken) -> {
+            int limit = possible.lackingPlaces(rival, marking)
+                    .filter(other -> other != place && weight(rival, other) > 0)
+                    .boxed()
+                    .min(preference)
+                    .orElse(place);
+            claims.computeIfAbsent(limit, _ -> new ArrayList<>()).add(new Claim(taken, weight(rival, limit)));
+        });
         for (Map.Entry<Integer, List<Claim>> group : claims.entrySet()) {
             List<Claim> rivals = group.getValue();
             long leastNeeded = rivals.stream().mapToLong(Claim::needed).min().orElseThrow();

@@ -1,12 +1,12 @@
 package org.reachline.semantics.step;
 
-import java.util.stream.IntStream;
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -188,17 +188,19 @@ public final class CrowdingSearch {
     }
 
     /** Returns a possible transition without which this one cannot join, or else this one. */
-private int soleDriver(int transition) {
-for (int[] drivers : needs[transition]) {
-int first = firstIn(possible, drivers);
-if (first != NONE && firstIn(chosen, drivers) == NONE && IntStream.of(drivers).noneMatch(other -> other != first && possible.get(other))) {
-return first;
-}
-}
-return transition;
-}
+    private int soleDriver(int transition) {
+        for (int[] drivers : needs[transition]) {
+            int first = firstIn(possible, drivers);
+            if (first != NONE
+                    && firstIn(chosen, drivers) == NONE
+                    && IntStream.of(drivers).noneMatch(other -> other != first && possible.get(other))) {
+                return first;
+            }
+        }
+        return transition;
+    }
 
-private boolean mayBeTriggered(int transition) {
+    private boolean mayBeTriggered(int transition) {
         for (int[] drivers : needs[transition]) {
             if (firstIn(chosen, drivers) == NONE && firstIn(possible, drivers) == NONE) {
                 return false;

@@ -1,12 +1,12 @@
 package org.reachline.semantics.step;
 
-import java.util.function.IntUnaryOperator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -23,7 +23,7 @@ final class DemandBound {
     private final BitSet possible;
     private final long[] taken;
     private final long[] demand;
-private final IntUnaryOperator soleDriver;
+    private final IntUnaryOperator soleDriver;
     private final Map<Integer, Long> bounds = new HashMap<>();
     private final Map<Integer, Long> supplies = new HashMap<>();
 
@@ -38,8 +38,14 @@ private final IntUnaryOperator soleDriver;
     }
 
     /** Each possible transition has its tokens beside those that are {@code taken}. Together they take {@code demand}. A transition that has no {@code soleDriver} is its own. */
-DemandBound(Take[][] takes, CrowdingSearch.Tokens tokens, BitSet possible, long[] taken, long[] demand, IntUnaryOperator soleDriver) {
-this.soleDriver = soleDriver;
+    DemandBound(
+            Take[][] takes,
+            CrowdingSearch.Tokens tokens,
+            BitSet possible,
+            long[] taken,
+            long[] demand,
+            IntUnaryOperator soleDriver) {
+        this.soleDriver = soleDriver;
         this.takes = takes;
         this.tokens = tokens;
         this.possible = possible;
@@ -50,41 +56,45 @@ this.soleDriver = soleDriver;
     /** Groups by the place with the least demand, such as a part, and by the most overdrawn, such as a shared tool. */
     long of(int place) {
         return bounds.computeIfAbsent(place, _ -> {
-Map<Integer, Long> own = new HashMap<>();
-Map<Integer, Long> inherited = new HashMap<>();
-for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
-long weight = weightOf(taker, place);
-if (weight > 0) {
-own.put(taker, weight);
-inherited.merge(limiterOf(taker, place), weight, Long::sum);
-}
-}
-return own.equals(inherited) ? of(place, own) : Math.min(of(place, own), of(place, inherited));
-});
-}
+            Map<Integer, Long> own = new HashMap<>();
+            Map<Integer, Long> inherited = new HashMap<>();
+            for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
+                long weight = weightOf(taker, place);
+                if (weight > 0) {
+                    own.put(taker, weight);
+                    inherited.merge(limiterOf(taker, place), weight, Long::sum);
+                }
+            }
+            return own.equals(inherited) ? of(place, own) : Math.min(of(place, own), of(place, inherited));
+        });
+    }
 
-private long of(int place, Map<Integer, Long> weights) {
-return Math.min(grouped(place, weights, Comparator.comparingLong(need -> demand[need.place()])),
-grouped(place, weights, Comparator.comparingDouble(need -> (double) supplyOf(need.place()) / demand[need.place()])));
-}
+    private long of(int place, Map<Integer, Long> weights) {
+        return Math.min(
+                grouped(place, weights, Comparator.comparingLong(need -> demand[need.place()])),
+                grouped(
+                        place,
+                        weights,
+                        Comparator.comparingDouble(need -> (double) supplyOf(need.place()) / demand[need.place()])));
+    }
 
-private int limiterOf(int taker, int place) {
-int limiter = taker;
-while (soleDriver.applyAsInt(limiter) != limiter) {
-limiter = soleDriver.applyAsInt(limiter);
-if (!overdrawnNeeds(limiter, place).isEmpty()) {
-return limiter;
-}
-}
-return taker;
-}
+    private int limiterOf(int taker, int place) {
+        int limiter = taker;
+        while (soleDriver.applyAsInt(limiter) != limiter) {
+            limiter = soleDriver.applyAsInt(limiter);
+            if (!overdrawnNeeds(limiter, place).isEmpty()) {
+                return limiter;
+            }
+        }
+        return taker;
+    }
 
-private long grouped(int place, Map<Integer, Long> weights, Comparator<Take> preference) {
-Map<Integer, Group> groups = new HashMap<>();
-long bound = 0;
-for (Map.Entry<Integer, Long> taker : weights.entrySet()) {
-long weight = taker.getValue();
-List<Take> needs = overdrawnNeeds(taker.getKey(), place);
+    private long grouped(int place, Map<Integer, Long> weights, Comparator<Take> preference) {
+        Map<Integer, Group> groups = new HashMap<>();
+        long bound = 0;
+        for (Map.Entry<Integer, Long> taker : weights.entrySet()) {
+            long weight = taker.getValue();
+            List<Take> needs = overdrawnNeeds(taker.getKey(), place);
             if (needs.isEmpty()) {
                 bound += weight;
             } else {

@@ -1,27 +1,28 @@
 package org.reachline.states.graph;
 
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** A growing run of packed states that hot loops write straight into. One thread uses it at a time. */
 public final class StateBuffer {
     private static final int FULL_WORDS = 1 << 13;
-private static final int CROWDED_WORDS = 1 << 20;
+    private static final int CROWDED_WORDS = 1 << 20;
 
     private long[] words = new long[64];
     private int length;
     private long crowdedWords = CROWDED_WORDS;
-private final Consumer<StateBuffer> relief;
+private long reliefWords = CROWDED_WORDS;
+    private final Consumer<StateBuffer> relief;
 
-public StateBuffer() {
-this(_ -> {});
-}
+    public StateBuffer() {
+        this(_ -> {});
+    }
 
-/** {@code relief} gets the buffer whenever very many different states lie in it, and may take them out. */
-public StateBuffer(Consumer<StateBuffer> relief) {
-this.relief = relief;
-}
+    /** {@code relief} gets the buffer whenever very many different states lie in it, and may take them out. */
+    public StateBuffer(Consumer<StateBuffer> relief) {
+        this.relief = relief;
+    }
 
     /** Returns the backing array, with room for this many words after {@link #length()}. */
     public long[] reserve(int moreWords) {
@@ -56,17 +57,17 @@ this.relief = relief;
     }
 
     /** Does the same for all states, which are finished, and hands them on if many are left. */
-public void relieveIfCrowded(int stateWords) {
-if (length >= crowdedWords) {
-thin(0, stateWords);
-if (length > CROWDED_WORDS / 2) {
-relief.accept(this);
-}
-crowdedWords = Math.max(CROWDED_WORDS, 2L * length);
-}
-}
+    public void relieveIfCrowded(int stateWords) {
+        if (length >= reliefWords) {
+            thin(0, stateWords);
+            if (length > CROWDED_WORDS / 2) {
+                relief.accept(this);
+            }
+            reliefWords = Math.max(CROWDED_WORDS, 2L * length);
+        }
+    }
 
-private void thin(int start, int stateWords) {
+    private void thin(int start, int stateWords) {
         // A slot has the end of a state that stays, or 0. The table is small beside the states, and takes only the
         // first.
         int[] ends = new int[Integer.highestOneBit((length - start) / stateWords / 2 + 2)];

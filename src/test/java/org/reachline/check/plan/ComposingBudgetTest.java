@@ -1,9 +1,21 @@
 package org.reachline.check.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.TraceAllowance;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
 
 class ComposingBudgetTest {
     @Test
@@ -14,5 +26,21 @@ class ComposingBudgetTest {
                 .hasMessageContaining("122 s");
         assertThatCode(() -> ComposingBudget.requireHeadway(3_600_000, 60_000_000_000L))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aCompositionSeeksTracesOnlyForSoLongOnceItsVerdictsAreKnown() {
+        PlannedRun run = Plans.idleRun();
+        ComposingBudget budget = new ComposingBudget(run, CheckOptions.DEFAULT, new TraceAllowance(Integer.MIN_VALUE));
+        List<Share> shares = PlainExplorer.explore(Models.parse(Models.PUSHER)).shares();
+        Verdict untraced = new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
+
+        budget.interim(new Outcome(true, shares, List.of(), Work.NONE, List.of(Verdict.UNDECIDED), true), List.of());
+        budget.poll(8);
+        budget.interim(new Outcome(true, shares, List.of(), Work.NONE, List.of(untraced), true), List.of());
+        Throwable end = catchThrowable(() -> budget.poll(8));
+
+        assertThat(end).hasMessageContaining("traces");
+        assertThat(run.answerDespite(end).orElseThrow().outcome().verdicts()).containsExactly(untraced);
     }
 }

@@ -1,12 +1,9 @@
 package org.reachline.check.plan;
 
-import java.util.Collections;
-import org.reachline.model.task.Verdict;
-import org.reachline.testing.Allocations;
-import org.reachline.testing.ExtremeModels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -21,10 +18,13 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.InterpretedSets;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.Allocations;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -133,34 +133,41 @@ final class StoredVerdictsTest {
         return Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
     }
 
-@Test
-void thousandsOfVerdictsOutliveTheNextOne() {
-Task all = task(ExtremeModels.repeat(3_000, "property p# : AG a.busy <= # + 1\n"));
-try (StoredResults results = new StoredResults(new MemoryStore())) {
-for (Task task : List.of(all, task(LIVE))) {
-byte[] bytes = CanonicalTask.withClaimsApart(task).bytes();
-results.putOutcome(bytes, judged(CanonicalTask.decode(bytes)));
-}
+    @Test
+    void thousandsOfVerdictsOutliveTheNextOne() {
+        Task all = task(ExtremeModels.repeat(3_000, "property p# : AG a.busy <= # + 1\n"));
+        try (StoredResults results = new StoredResults(new MemoryStore())) {
+            for (Task task : List.of(all, task(LIVE))) {
+                byte[] bytes = CanonicalTask.withClaimsApart(task).bytes();
+                results.putOutcome(bytes, judged(CanonicalTask.decode(bytes)));
+            }
 
-assertThat(results.remainder(CanonicalTask.withClaimsApart(all.withClaims(all.claims().subList(1, 3_000))).bytes()).stored()).isPresent();
-}
-}
+            assertThat(results.remainder(CanonicalTask.withClaimsApart(
+                                            all.withClaims(all.claims().subList(1, 3_000)))
+                                    .bytes())
+                            .stored())
+                    .isPresent();
+        }
+    }
 
-/** Labelling a task allocates in proportion to its work. */
-@Test
-void manyEqualStationsAreNotOrderedAnewForEachOfTheirClaims() {
-ParsedModel parsed = ModelReader.parse(Models.sources("""
+    /** Labelling a task allocates in proportion to its work. */
+    @Test
+    void manyEqualStationsAreNotOrderedAnewForEachOfTheirClaims() {
+        ParsedModel parsed =
+                ModelReader.parse(Models.sources("""
                 module Station { place idle = 1, busy  transition start : idle -> busy  transition finish : busy[2, 3] -> idle
                   property used : EF busy  property few : AG busy <= 1 }
                 configuration Line { %s }""".formatted(ExtremeModels.repeat(300, "instance s# : Station"))));
-Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
-List<Verdict> held = Collections.nCopies(task.claims().size(), new Verdict(true, null, null));
-long once = Allocations.of(() -> assertThat(TaskDynamics.of(task).bytes()).hasSizeLessThan(16 << 10));
+        Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+        List<Verdict> held = Collections.nCopies(task.claims().size(), new Verdict(true, null, null));
+        long once =
+                Allocations.of(() -> assertThat(TaskDynamics.of(task).bytes()).hasSizeLessThan(16 << 10));
 
-try (WriteBehind store = new WriteBehind(new MemoryStore())) {
-StoredVerdicts verdicts = new StoredVerdicts(store);
-assertThat(Allocations.of(() -> verdicts.add(task, held))).isLessThan(200 * once);
-assertThat(Allocations.of(() -> assertThat(verdicts.of(task)).isEqualTo(held))).isLessThan(10 * once);
-}
-}
+        try (WriteBehind store = new WriteBehind(new MemoryStore())) {
+            StoredVerdicts verdicts = new StoredVerdicts(store);
+            assertThat(Allocations.of(() -> verdicts.add(task, held))).isLessThan(200 * once);
+            assertThat(Allocations.of(() -> assertThat(verdicts.of(task)).isEqualTo(held)))
+                    .isLessThan(10 * once);
+        }
+    }
 }

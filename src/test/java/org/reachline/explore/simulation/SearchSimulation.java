@@ -40,7 +40,9 @@ final class SearchSimulation {
     /** The time between the checkpoints of an attempt that is started calmly. */
     long checkpointMillis;
 
-    final SearchLimits limits;
+    /** A test may replace them before it starts an attempt. */
+SearchLimits limits;
+
     final List<Peer> peers;
     final SimulatedCheckpointLog catalog = new SimulatedCheckpointLog(this);
     final Coverage coverage = new Coverage(this);
@@ -82,7 +84,8 @@ final class SearchSimulation {
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
                 Integer.MAX_VALUE,
-                seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos());
+                seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos(),
+                Long.MAX_VALUE);
         int machines = 1 + random.nextInt(nodeCount);
         peers = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** The heap that it takes to have many modes which all switch to each other with {@code keep all}. No memory is charged for it. */
@@ -30,7 +29,6 @@ class KeptPlacesTest {
     }
 
     @Test
-    
     void theCanonicalFormTakesLittleMoreHeapThanTheTask() {
         Task task = modes(20);
         long kept = task.model().switches().stream()

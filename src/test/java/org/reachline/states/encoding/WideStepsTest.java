@@ -1,14 +1,13 @@
 package org.reachline.states.encoding;
 
-import java.util.function.Consumer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.reflect.Reflection;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.Arrays;
 import java.lang.management.ManagementFactory;
-import org.reachline.testing.ExtremeModels;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +20,7 @@ import org.reachline.states.encoding.probe.Probe;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
-import org.reachline.testing.KnownIssue;
+import org.reachline.testing.ExtremeModels;
 
 /** An event has many receivers, each with a choice of two transitions. */
 class WideStepsTest {
@@ -51,65 +50,72 @@ class WideStepsTest {
     }
 
     @ParameterizedTest
-@CsvSource({"PARTS, ''", "PARTS, firing concurrent", "COMPACT_FIELDS, ''"})
-void stepsToManyStatesTakeLittleRoomAtOnce(Encoding.Kind kind, String firing) {
-StateGraph graph = open(broadcast(21, 21, firing), kind);
+    @CsvSource({"PARTS, ''", "PARTS, firing concurrent", "COMPACT_FIELDS, ''"})
+    void stepsToManyStatesTakeLittleRoomAtOnce(Encoding.Kind kind, String firing) {
+        StateGraph graph = open(broadcast(21, 21, firing), kind);
 
-assertThat(successorsInPieces(graph)).isEqualTo(1 << 21);
-}
+        assertThat(successorsInPieces(graph)).isEqualTo(1 << 21);
+    }
 
-@Test
-void manyConcurrentTransitionsTakeLittleRoomAtOnce() {
-Task task = Samples.task("firing concurrent  module M { place p = 1, q  transition x : p -> q } configuration C { %s }".formatted(ExtremeModels.repeat(22, "instance m# : M")));
+    @Test
+    void manyConcurrentTransitionsTakeLittleRoomAtOnce() {
+        Task task = Samples.task(
+                "firing concurrent  module M { place p = 1, q  transition x : p -> q } configuration C { %s }"
+                        .formatted(ExtremeModels.repeat(22, "instance m# : M")));
 
-assertThat(successorsInPieces(open(task, Encoding.Kind.PARTS))).isEqualTo((1 << 22) - 1);
-}
+        assertThat(successorsInPieces(open(task, Encoding.Kind.PARTS))).isEqualTo((1 << 22) - 1);
+    }
 
-/** Returns how many different ones the entry has, each by one edge. */
-private static int successorsInPieces(StateGraph graph) {
-LongOpenHashSet different = new LongOpenHashSet();
-Consumer<StateBuffer> take = piece -> {
-assertThat(piece.length()).isLessThan(3 << 19);
-for (int at = 0; at < piece.length(); at += graph.words()) {
-different.add(Arrays.stream(piece.words(), at, at + graph.words()).reduce(0, (hash, word) -> HashCommon.murmurHash3(hash + word)));
-}
-piece.setLength(0);
-};
-StateBuffer out = new StateBuffer(take);
-StateExpander expander = graph.newExpander();
-expander.expand(graph.entry(0), 0, 1, out);
-take.accept(out);
-assertThat(expander.tallies().getFirst().edges()).isEqualTo(different.size());
-return different.size();
-}
+    /** Returns how many different ones the entry has, each by one edge. */
+    private static int successorsInPieces(StateGraph graph) {
+        LongOpenHashSet different = new LongOpenHashSet();
+        Consumer<StateBuffer> take = piece -> {
+            assertThat(piece.length()).isLessThan(3 << 19);
+            for (int at = 0; at < piece.length(); at += graph.words()) {
+                different.add(Arrays.stream(piece.words(), at, at + graph.words())
+                        .reduce(0, (hash, word) -> HashCommon.murmurHash3(hash + word)));
+            }
+            piece.setLength(0);
+        };
+        StateBuffer out = new StateBuffer(take);
+        StateExpander expander = graph.newExpander();
+        expander.expand(graph.entry(0), 0, 1, out);
+        take.accept(out);
+        assertThat(expander.tallies().getFirst().edges()).isEqualTo(different.size());
+        return different.size();
+    }
 
-/** Each of the 24 modes has 8,192 situations, with a list of over 1 KiB each. */
-@Test
-void shortListsOfStepsShareAFixedRoom() {
-Task task = Samples.task("""
+    /** Each of the 24 modes has 8,192 situations, with a list of over 1 KiB each. */
+    @Test
+    void shortListsOfStepsShareAFixedRoom() {
+        Task task = Samples.task("""
                 module Scan { output event go = t  place a = 1  transition t : a -> a }
                 module Same { input event go  place p = 1  transition x : p -> p on go  transition y : p -> p on go }
                 module Sensor { input event go  place off = 1, lit  transition rise : off -> lit  transition clear : lit -> off on go }
                 configuration C { instance s : Scan %s %s }  initial C %s""".formatted(
-ExtremeModels.repeat(4, "instance r# : Same connect s.go -> r#.go"), ExtremeModels.repeat(13, "instance n# : Sensor connect s.go -> n#.go"),
-ExtremeModels.repeat(23, "configuration D# extends C {} switch to# : C -> D#")));
-StateGraph real = open(task, Encoding.Kind.PARTS);
-StateExpander expander = real.newExpander();
-StateGraph graph = Reflection.newProxy(StateGraph.class, (_, method, arguments) -> method.getName().equals("newExpander") ? expander : method.invoke(real, arguments));
-long beforeBytes = usedHeapBytes();
+                        ExtremeModels.repeat(4, "instance r# : Same connect s.go -> r#.go"),
+                        ExtremeModels.repeat(13, "instance n# : Sensor connect s.go -> n#.go"),
+                        ExtremeModels.repeat(23, "configuration D# extends C {} switch to# : C -> D#")));
+        StateGraph real = open(task, Encoding.Kind.PARTS);
+        StateExpander expander = real.newExpander();
+        StateGraph graph = Reflection.newProxy(
+                StateGraph.class,
+                (_, method, arguments) ->
+                        method.getName().equals("newExpander") ? expander : method.invoke(real, arguments));
+        long beforeBytes = usedHeapBytes();
 
-assertThat(GraphSearch.run(task, graph, 1).tallies()).hasSize(24);
+        assertThat(GraphSearch.run(task, graph, 1).tallies()).hasSize(24);
 
-assertThat(usedHeapBytes() - beforeBytes).isLessThan(100 << 20);
-assertThat(expander.tallies()).allMatch(tally -> tally.states() == 1 << 13);
-}
+        assertThat(usedHeapBytes() - beforeBytes).isLessThan(100 << 20);
+        assertThat(expander.tallies()).allMatch(tally -> tally.states() == 1 << 13);
+    }
 
-private static long usedHeapBytes() {
-System.gc();
-return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-}
+    private static long usedHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
 
-private static StateGraph open(Task task, Encoding.Kind kind) {
+    private static StateGraph open(Task task, Encoding.Kind kind) {
         int[][] widths = Widths.guess(new Probe(new Nets(task)));
         PackedGraphs graphs = new PackedGraphs(task, Store.NONE);
         return graphs.open(new Encoding(kind, 0, widths).toBytes());

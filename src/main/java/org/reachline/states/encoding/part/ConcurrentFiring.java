@@ -14,9 +14,9 @@ final class ConcurrentFiring implements Firing {
     private static final int MANY_STEPS = 1 << 16;
 
     /** The results of one state are combined in place only while they take no more than this. */
-private static final int MOST_COMBINED_WORDS = 1 << 21;
+    private static final int MOST_COMBINED_WORDS = 1 << 21;
 
-private final PartTables tables;
+    private final PartTables tables;
     private final StepMemory memory;
 
     /** For each rank, the parts that its steps may change. Parts that share a bit only make clusters larger. */
@@ -45,41 +45,42 @@ private final PartTables tables;
         int[] edges = block.edges();
         for (int index = 0; index < block.size(); index++) {
             int steps = fire(block, index, listRanks(enabled, index), out);
-edges[index] += steps >= 0 ? steps : fireOneByOne(block, index, listRanks(enabled, index), out);
+            edges[index] += steps >= 0 ? steps : fireOneByOne(block, index, listRanks(enabled, index), out);
             StateBlock.checkEdges(edges[index]);
             out.relieveIfCrowded(block.words());
         }
     }
 
     private int listRanks(long[][] enabled, int index) {
-int count = 0;
-for (int word = 0; word < enabled.length; word++) {
-for (long rest = enabled[word][index]; rest != 0; rest &= rest - 1) {
-ranks[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-}
-}
-return count;
-}
+        int count = 0;
+        for (int word = 0; word < enabled.length; word++) {
+            for (long rest = enabled[word][index]; rest != 0; rest &= rest - 1) {
+                ranks[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+            }
+        }
+        return count;
+    }
 
-/** Takes all ranks as one cluster, so that each result can be handed on. Returns the number of steps. */
-private int fireOneByOne(StateBlock block, int index, int rankCount, StateBuffer out) {
-for (int position = 0; position < rankCount; position++) {
-key[2 * position] = ranks[position];
-key[2 * position + 1] = tables.starters()[ranks[position]].situations().of(block, index);
-}
-int[] steps = {0};
-memory.visit(new StepMemory.Known(Arrays.copyOf(key, 2 * rankCount), 0, null), block, index, step -> {
-steps[0]++;
-long[] successors = out.reserve(block.words());
-block.copy(index, successors, out.length());
-memory.apply(step, block, index, successors, out.length());
-out.setLength(out.length() + block.words());
-out.relieveIfCrowded(block.words());
-});
-return steps[0];
-}
+    /** Takes all ranks as one cluster, so that each result can be handed on. Returns the number of steps. */
+    private int fireOneByOne(StateBlock block, int index, int rankCount, StateBuffer out) {
+        for (int position = 0; position < rankCount; position++) {
+            key[2 * position] = ranks[position];
+            key[2 * position + 1] =
+                    tables.starters()[ranks[position]].situations().of(block, index);
+        }
+        int[] steps = {0};
+        memory.visit(new StepMemory.Known(Arrays.copyOf(key, 2 * rankCount), 0, null), block, index, step -> {
+            steps[0]++;
+            long[] successors = out.reserve(block.words());
+            block.copy(index, successors, out.length());
+            memory.apply(step, block, index, successors, out.length());
+            out.setLength(out.length() + block.words());
+            out.relieveIfCrowded(block.words());
+        });
+        return steps[0];
+    }
 
-/** Returns the number of steps, or -1 and no results if those are too many. The state itself stands first among the results until they are all made. */
+    /** Returns the number of steps, or -1 and no results if those are too many. The state itself stands first among the results until they are all made. */
     private int fire(StateBlock block, int index, int rankCount, StateBuffer out) {
         int words = block.words();
         int start = out.length();
@@ -95,12 +96,12 @@ return steps[0];
                 checkEdges(block, index, left, ways);
             }
             int end = out.length();
-if ((end - start) * (known.count() + 1L) > MOST_COMBINED_WORDS) {
-checkEdges(block, index, left, ways);
-out.setLength(start);
-return -1;
-}
-StepMemory.Effect[][] steps = known.steps();
+            if ((end - start) * (known.count() + 1L) > MOST_COMBINED_WORDS) {
+                checkEdges(block, index, left, ways);
+                out.setLength(start);
+                return -1;
+            }
+            StepMemory.Effect[][] steps = known.steps();
             if (steps == null) {
                 memory.visit(known, block, index, step -> append(step, block, index, start, end, out));
             } else {

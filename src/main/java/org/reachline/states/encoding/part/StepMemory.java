@@ -36,9 +36,9 @@ final class StepMemory {
     private static final int LONG_LISTS_BYTES = 1 << 24;
 
     /** The same for the short ones. They are all forgotten when it is full. */
-private static final int SHORT_LISTS_BYTES = 1 << 25;
+    private static final int SHORT_LISTS_BYTES = 1 << 25;
 
-/** What a step takes beside its effects, which are shared. */
+    /** What a step takes beside its effects, which are shared. */
     private static final int STEP_BYTES = 24;
 
     private final Packing packing;
@@ -52,7 +52,7 @@ private static final int SHORT_LISTS_BYTES = 1 << 25;
     private final Map<List<Integer>, Effect> jointEffects = new HashMap<>();
     private final @Nullable Effect[] loneEffects;
     private long roomBytes;
-private long shortBytes;
+    private long shortBytes;
     private int learned;
 
     /** One part's share in a step. */
@@ -162,21 +162,23 @@ private long shortBytes;
         Known entry = new Known(key, listing.count, listing.steps.toArray(new Effect[0][]));
         if (listing.bytes > SHORT_LIST_BYTES) {
             roomBytes -= listing.bytes;
-            longLists.put(LongList.of(key), entry); } else {
-makeRoomForShortList(listing.bytes);
-}
-return entry; }
+            longLists.put(LongList.of(key), entry);
+        } else {
+            makeRoomForShortList(listing.bytes);
+        }
+        return entry;
+    }
 
-private void makeRoomForShortList(long bytes) {
-shortBytes += bytes;
-if (shortBytes > SHORT_LISTS_BYTES / packing.nets().size()) {
-Arrays.fill(known, null);
-for (@Nullable Known[] row : numbered) {
-Arrays.fill(row, null);
-}
-shortBytes = bytes;
-}
-}
+    private void makeRoomForShortList(long bytes) {
+        shortBytes += bytes;
+        if (shortBytes > SHORT_LISTS_BYTES / packing.nets().size()) {
+            Arrays.fill(known, null);
+            for (@Nullable Known[] row : numbered) {
+                Arrays.fill(row, null);
+            }
+            shortBytes = bytes;
+        }
+    }
 
     /** Counts steps, and lists them for as long as they fit. */
     private final class Listing implements StepVisitor {

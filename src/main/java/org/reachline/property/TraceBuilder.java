@@ -174,7 +174,7 @@ final class TraceBuilder {
             }
             end = start;
             rounds.clear();
-            WayBack back = new WayBack(algebra, within, filter);
+            LoopCloser back = new LoopCloser(algebra, within, filter);
             while (rounds.putIfAbsent(digest(end), moves.size()) == null) {
                 State from = end;
                 round.run();

@@ -27,6 +27,7 @@ import org.reachline.model.task.Work;
 import org.reachline.platform.store.Cbor;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.CyclingLines;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
@@ -104,10 +105,25 @@ class ClaimJudgeTest {
 
     @Test
     void claimsAreJudgedFromTheCheapestKindToTheDearest() {
+        assertThat(orderOfJudging(
+                        "property third : m.a leads to m.b  property second : AG EF m.a  property first : EF m.b"))
+                .containsExactly("first", "second", "third");
+    }
+
+    @Test
+    @KnownIssue(because = "claims of one kind take no turns", failsWith = "the first to be judged")
+    void aQuickClaimDoesNotWaitForASlowOneOfItsKind() {
+        assertThat(orderOfJudging("property slow : AG EF AG EF AG EF m.a  property quick : EX m.b")
+                        .getFirst())
+                .as("the first to be judged")
+                .isEqualTo("quick");
+    }
+
+    private static List<String> orderOfJudging(String properties) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module M { place a = 1, b  transition go : a[1, 2] -> b  transition back : b[1, 2] -> a }
                 configuration C { instance m : M }
-                property third : m.a leads to m.b  property second : AG EF m.a  property first : EF m.b"""));
+                """ + properties));
         Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
         Interpreter interpreter = new Interpreter(task.model());
         List<String> judged = new ArrayList<>();
@@ -123,6 +139,6 @@ class ClaimJudgeTest {
                 },
                 false);
 
-        assertThat(judged).containsExactly("first", "second", "third");
+        return judged;
     }
 }

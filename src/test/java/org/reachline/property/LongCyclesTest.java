@@ -26,6 +26,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Dice;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Batches with a retry for each piece, and loops with a long period. For a long run, set {@code -Dreachline.seeds=COUNT}. */
@@ -57,11 +58,24 @@ final class LongCyclesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aBatchTakesNoRoundForEachPiece(int kind) {
-        Task task = task(FILLER.formatted(BATCHES.get(kind), 1_000));
+        assertHoldsAfterFewCalls(task(FILLER.formatted(BATCHES.get(kind), 1_000)));
+    }
+
+    @Test
+    @KnownIssue(because = "a clock is no counter", failsWith = "calls of the sets")
+    void aLongTimerTakesNoRoundForEachTick() {
+        assertHoldsAfterFewCalls(task("""
+                module Oven { place baking = 1, done, ready = 1, reading
+                  transition finish : baking[1000, inf] -> done  transition poll : ready[1, inf] -> reading
+                  transition retry : reading -> reading  transition good : reading -> ready  fair good }
+                configuration Line { instance o : Oven }  property ends : AF o.done"""));
+    }
+
+    private static void assertHoldsAfterFewCalls(Task task) {
         AtomicInteger calls = new AtomicInteger();
         ReachableSets real = listed(task);
         ReachableSets counted = Reflection.newProxy(ReachableSets.class, (_, method, arguments) -> {
-            assertThat(calls.incrementAndGet()).isLessThan(3_000);
+            assertThat(calls.incrementAndGet()).as("calls of the sets").isLessThan(3_000);
             return method.invoke(real, arguments);
         });
 

@@ -50,7 +50,7 @@ final class BreadthFirstPaths implements PathSearch {
     private final Interpreter interpreter;
     private final MemoryPool pool;
     private final MemoryAccount memory;
-    private final StateExpander expander;
+    private StateExpander expander;
     private final StateFiles queue;
     private final StateBuffer successors = new StateBuffer(this::payFor);
     private final long[] chunk;
@@ -79,6 +79,9 @@ final class BreadthFirstPaths implements PathSearch {
     private long levelEnd;
     private int depth;
     private long successorBytes;
+
+    /** Whether the expander was left in the middle of a step. */
+    private boolean cutShort;
 
     private record Met(Goal goal, long position) {}
 
@@ -131,6 +134,10 @@ final class BreadthFirstPaths implements PathSearch {
                 throw noRoom;
             }
             forget(visited, noRoom);
+            if (cutShort) {
+                expander = graph.newExpander();
+                cutShort = false;
+            }
         }
     }
 
@@ -192,10 +199,12 @@ final class BreadthFirstPaths implements PathSearch {
         expanded = chunkPositions[done - 1] + 1;
     }
 
-    /** The successors of a chunk are needed together. They may double before the next call, in an array that doubles. */
+    /** The successors of a chunk are needed together. They may double before the next call, by a copy. */
     private void payFor(StateBuffer crowded) {
-        long more = Math.max(0, 4L * Long.BYTES * crowded.length() - successorBytes);
+        long more = Math.max(0, 3L * Long.BYTES * crowded.length() - successorBytes);
+        cutShort = true;
         memory.take(more);
+        cutShort = false;
         successorBytes += more;
     }
 

@@ -12,7 +12,7 @@ public final class StateBuffer {
     private long[] words = new long[64];
     private int length;
     private long crowdedWords = CROWDED_WORDS;
-private long reliefWords = CROWDED_WORDS;
+    private long reliefWords = CROWDED_WORDS;
     private final Consumer<StateBuffer> relief;
 
     public StateBuffer() {

@@ -52,20 +52,24 @@ final class ReuseLimitsTest {
     }
 
     @Test
-@KnownIssue(because = "a task with configurations for the time beyond its exits has no kept graph", failsWith = "states explored again")
-void aNewResponseAcrossSwitchesIsJudgedOnTheKeptGraph() {
-String shifts = """
+    @KnownIssue(
+            because = "a task with configurations for the time beyond its exits has no kept graph",
+            failsWith = "states explored again")
+    void aNewResponseAcrossSwitchesIsJudgedOnTheKeptGraph() {
+        String shifts = """
                 module Station { place idle = 1, broken
                   anytime transition fail : idle[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
                 configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station }
                 initial Day  switch dusk : Day -> Night  switch dawn : Night -> Day when a.idle
                 """;
-check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
+        check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
 
-assertThat(statesExplored("data", shifts + "property mended : a.fail leads to a.mend within 20")).as("states explored again").isZero();
-}
+        assertThat(statesExplored("data", shifts + "property mended : a.fail leads to a.mend within 20"))
+                .as("states explored again")
+                .isZero();
+    }
 
-private long statesExploredForANewInvariant(long firstMemoryBytes) {
+    private long statesExploredForANewInvariant(long firstMemoryBytes) {
         String counters = """
                 module M { place a = 60, b = 60, c = 60, d, e, f
                   anytime transition x : a -> d  anytime transition y : b -> e  anytime transition z : c -> f }

@@ -26,6 +26,8 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Outcome;
@@ -103,7 +105,7 @@ class LocalExplorerTest {
         Interpreter interpreter = new Interpreter(task.model());
         List<Verdict> expected = ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()));
         int refusals = 0;
-        // From 2 to 6 MiB the search may crawl on disk for minutes, which is a known issue.
+        // From 2 to 6 MiB all twelve claims and their traces take minutes on disk. The next test has fewer.
         LongUnaryOperator skipCrawls = limit -> limit > 2 << 20 ? Math.max(6 << 20, limit) : limit;
         for (long limit = 1 << 20, answers = 0; answers < 2; limit = skipCrawls.applyAsLong(limit + limit / 4)) {
             try (LocalExplorer explorer = explorer(new MemoryPool(limit))) {
@@ -120,6 +122,20 @@ class LocalExplorerTest {
             }
         }
         assertThat(refusals).isPositive();
+    }
+
+    @Test
+    void aFewMegabytesAreEnoughToJudgeOnDisk() {
+        ParsedModel parsed = ModelReader.parse(Models.sources(Models.PALLET_LOOP + " property back : AG EF s0.good"));
+        byte[] task = CanonicalTask.of(Task.of(parsed.model())
+                        .withClaims(List.of(parsed.properties().getFirst().claim())))
+                .bytes();
+        try (LocalExplorer explorer = explorer(new MemoryPool(4 << 20))) {
+            Outcome outcome = explorer.start(task, OPTIONS, 1).outcome().join();
+
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(334_385);
+            assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(true);
+        }
     }
 
     @ParameterizedTest

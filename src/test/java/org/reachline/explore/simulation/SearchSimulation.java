@@ -41,7 +41,7 @@ final class SearchSimulation {
     long checkpointMillis;
 
     /** A test may replace them before it starts an attempt. */
-SearchLimits limits;
+    SearchLimits limits;
 
     final List<Peer> peers;
     final SimulatedCheckpointLog catalog = new SimulatedCheckpointLog(this);

@@ -6,14 +6,22 @@ import com.google.common.reflect.Reflection;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.TaskSpaces;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.probe.Probe;
@@ -64,6 +72,23 @@ class WideStepsTest {
                         .formatted(ExtremeModels.repeat(22, "instance m# : M")));
 
         assertThat(successorsInPieces(open(task, Encoding.Kind.PARTS))).isEqualTo((1 << 22) - 1);
+    }
+
+    /** In the smaller memory the search goes to disk, and the search for the path lacks room in the middle of the step. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 512})
+    void aSearchCountsAllThatIsHandedOn(int megabytes, @TempDir Path folder) {
+        try (LocalExplorer explorer =
+                new LocalExplorer(folder, new MemoryPool((long) megabytes << 20), new TaskSpaces())) {
+            Outcome outcome = explorer.start(
+                            CanonicalTask.of(broadcast(20, 20, "")).bytes(), CheckOptions.DEFAULT, 1)
+                    .outcome()
+                    .join();
+
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(1 + (1 << 20));
+            assertThat(outcome.shares().getFirst().edges()).isEqualTo(1 << 20);
+            assertThat(outcome.witnesses()).hasSize(1);
+        }
     }
 
     /** Returns how many different ones the entry has, each by one edge. */

@@ -9,7 +9,7 @@ import org.reachline.model.State;
  * Closes a loop by a search for a short path to where one of its latest rounds began. A walk that always makes the same choices
  * comes round only after the common period of all stations. The searches are ever further apart, and each is shallow. Use once.
  */
-final class WayBack {
+final class LoopCloser {
     private static final int FIRST_SEARCH_MOVES = 16;
     private static final int SEARCH_GROWTH = 4;
     private static final int MOST_MOVES = 256;
@@ -20,7 +20,7 @@ final class WayBack {
     private final Deque<State> starts = new ArrayDeque<>();
     private long nextSearch = FIRST_SEARCH_MOVES;
 
-    WayBack(SetAlgebra algebra, int within, MoveFilter moves) {
+    LoopCloser(SetAlgebra algebra, int within, MoveFilter moves) {
         this.algebra = algebra;
         this.within = within;
         this.moves = moves;

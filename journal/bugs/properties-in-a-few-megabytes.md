@@ -1,0 +1,14 @@
+# Properties in 2 to 6 MB were not known to end
+
+A known issue, found by a reviewer of tests, which is a model.
+
+**How it showed.** `LocalExplorerTest` skipped that range, after a run had not ended in six minutes.
+
+**Cause.** It is slow, not stuck. Six runs of that test's task, 334,385 states and twelve claims, were watched for 150 s on a busy machine. Three gave all verdicts in 45 to 95 s, and one said "out of memory" after 40 s.
+One had all verdicts after 60 s and then sought traces, with a new start in finer slices. One, in 2.5 MB on three threads, had six verdicts.
+
+**Fix.** None of its own. Traces now have an allowance, and cheap claims come first.
+
+**Test.** `LocalExplorerTest.aFewMegabytesAreEnoughToJudgeOnDisk` has one limit in the range. It also passes without these changes.
+
+**Left.** The last two runs were not watched to their end. The sweep still skips the range.

@@ -10,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,8 +18,10 @@ import org.reachline.cluster.Token;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.model.language.Questions;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 
 /**
@@ -32,6 +33,7 @@ final class CredentialFilter {
             "it holds a cluster's secret or a token, and every user of a cluster can read its models";
     private static final byte[] WITHHELD = ("! This file is withheld: " + CAUSE + ".\n").getBytes(UTF_8);
     private static final Pattern SECRET = Pattern.compile("secret\"\\s*+:\\s*+\"?\\p{XDigit}{64}");
+    private static final Pattern TOKENS_START = Pattern.compile("token\\.[\\w-]++\\.\\p{XDigit}{32,64}");
     private static final Pattern KEY = Pattern.compile("privateKey\"\\s*+:\\s*+\"?M[\\w+/\\\\]{60}");
 
     /** A secret that was chosen by hand, and is shorter, may be any model's word. */
@@ -51,9 +53,10 @@ final class CredentialFilter {
     /** Throws {@link ModelException} for a file, or a query, that must not be sent. */
     void requireNoneIn(Sources sources) {
         for (Sources model = sources; model != null; model = model.against()) {
+            String labels = List.of(model.main(), model.files().keySet(), model.links(), model.asked())
+                    .toString();
+            requireNoneIn("a name or the query", labels.getBytes(UTF_8));
             model.files().forEach(this::requireNoneIn);
-            requireNoneIn(
-                    "the query", Objects.toString(model.asked().query(), "").getBytes(UTF_8));
         }
     }
 
@@ -81,7 +84,7 @@ final class CredentialFilter {
                 Maps.transformValues(sources.files(), file -> areIn(file) ? WITHHELD : file),
                 sources.links(),
                 sources.against() == null ? null : withheldFrom(sources.against()),
-                sources.questions());
+                sources.questions() == null ? null : masked(sources.questions()));
     }
 
     PackedSources withheldFrom(PackedSources packed) {
@@ -90,13 +93,25 @@ final class CredentialFilter {
         return served.equals(sources) ? packed : PackedSources.of(served);
     }
 
-    /** A syntax error quotes the word that it met, which may be the secret. The text keeps its length. */
+    /** A syntax error quotes the word that it met, and a list of jobs the start of that error. The text keeps its length. */
     String masked(String text) {
-        String masked = text;
+        String masked = text.contains("token.")
+                ? TOKENS_START
+                        .matcher(text)
+                        .replaceAll(token -> "*".repeat(token.group().length()))
+                : text;
         for (String secret : own) {
-            masked = masked.replace(secret, "*".repeat(secret.length()));
+            for (int end = secret.length();
+                    end >= SHORTEST_SOUGHT && masked.contains(secret.substring(0, SHORTEST_SOUGHT));
+                    end--) {
+                masked = masked.replace(secret.substring(0, end), "*".repeat(end));
+            }
         }
         return masked;
+    }
+
+    private Questions masked(Questions asked) {
+        return Cbor.read(masked(new String(Cbor.write(asked), ISO_8859_1)).getBytes(ISO_8859_1), Questions.class);
     }
 
     Packed masked(Packed result) {
@@ -115,7 +130,7 @@ final class CredentialFilter {
     }
 
     /** Without its zeros, UTF-16 reads as ASCII. */
-    private boolean areIn(byte[] file) {
+    boolean areIn(byte[] file) {
         return Stream.of(file, gunzippedStart(file))
                 .map(bytes -> new String(bytes, ISO_8859_1).replace("\0", ""))
                 .anyMatch(text -> own.stream().anyMatch(text::contains)

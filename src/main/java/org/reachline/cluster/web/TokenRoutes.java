@@ -1,6 +1,7 @@
 package org.reachline.cluster.web;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -52,7 +53,12 @@ record TokenRoutes(Credentials credentials, Uploads uploads) {
 
     private String nameIn(Context context) throws IOException {
         Caller.of(context).requireOperator();
-        return uploads.receive(
+        String name = uploads.receive(
                 context, body -> Json.readStrictly(body, Named.class).name());
+        // A name is logged and stored.
+        checkArgument(
+                !new CredentialFilter(credentials).areIn(name.getBytes(UTF_8)),
+                "nothing was changed: give the name of the token's holder, and not a token or a secret");
+        return name;
     }
 }

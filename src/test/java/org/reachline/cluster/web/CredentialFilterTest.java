@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -108,17 +107,41 @@ class CredentialFilterTest {
         assertThat(raw.ask("GET jobs/j/sources", SECRET, "")).endsWith(Json.write(served) + "\n");
     }
 
-    @Test
-    void aStoredErrorDoesNotQuoteTheSecret() throws IOException {
-        jobs.results.put("j", new Result.Unanswered("m", "j", Status.INVALID, "found " + SECRET, List.of(), null));
+    static Stream<String> words() {
+        return Stream.of(SECRET, Token.generate("ada", OWN.credentials()).text());
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("words")
+    void theyAreNoNames(String word) throws IOException {
+        for (String path : List.of("tokens", "tokens/revoke")) {
+            assertThat(raw.ask("POST " + path, SECRET, Json.write(Map.of("name", word))))
+                    .startsWith("400");
+        }
+        Sources model = new Sources("m", Map.of("m", MODEL));
+        assertThat(List.of(
+                        new Sources("m", Map.of(word, MODEL)),
+                        model.withQuery(word),
+                        model.withConstants(Map.of(word, 1))))
+                .allSatisfy(sources -> assertThatThrownBy(client.submit(job(sources))::join)
+                        .hasMessageContaining("not submitted")
+                        .hasMessageNotContaining(word));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("words")
+    void aStoredErrorOrQueryDoesNotQuoteThem(String word) throws IOException {
+        jobs.submit(job(new Sources("m", Map.of("m", MODEL)).withQuery(word))).join();
+        jobs.results.put("j", new Result.Unanswered("m", "j", Status.INVALID, (" " + word).repeat(9), List.of(), null));
 
         assertThat(List.of(
                         raw.ask("GET jobs", SECRET, ""),
                         raw.ask("GET jobs/j", SECRET, ""),
+                        raw.ask("GET jobs/j/sources", SECRET, ""),
                         Json.write(ClusterClient.decode(client.updates(List.of("j"), Duration.ZERO, false)
                                 .ended()
                                 .get("j")))))
-                .allSatisfy(reply -> assertThat(reply).contains("found ****").doesNotContain(SECRET));
+                .allSatisfy(reply -> assertThat(reply).contains("****").doesNotContainPattern("\\p{XDigit}{32}"));
     }
 
     private static JobSpec job(Sources sources) {

@@ -44,12 +44,13 @@ public final class TokenLedger {
     /**
      * Is filed under the digest of its request.
      *
-     * @param ends the keys of the owner's grants that came before it. If that is not known, any may have.
+     * @param ends the keys of the owner's grants that came before it. Release 0.5.0 stored none, and went by the exact name.
      */
     record Revocation(
             String owner, long madeMillis, @Nullable List<String> ends) {
         boolean mayFollow(String key, Grant grant) {
-            return ends == null || ends.contains(key) || grant.madeMillis() <= madeMillis;
+            boolean named = ends == null ? owner.equals(EVERYONE) || owner.equals(grant.owner()) : ends.contains(key);
+            return named || grant.madeMillis() <= madeMillis;
         }
     }
 

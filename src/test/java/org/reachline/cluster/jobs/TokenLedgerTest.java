@@ -118,4 +118,21 @@ class TokenLedgerTest {
 
         assertThatThrownBy(deposed.admitsToken("digest")::join).hasCauseInstanceOf(IOException.class);
     }
+
+    @Test
+    void anEarlierReleasesRevocationOfAnotherSpellingEndsOnlyEarlierTokens() throws IOException {
+        try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
+            catalog.tokens.add("ada", "before").join();
+            byte[] record = Records.write(Map.of("owner", "ada ", "madeMillis", catalog.wallMillis + 1));
+            catalog.wallMillis += 2;
+            catalog.tokens.add("ada", "after").join();
+            catalog.tokens
+                    .addRevocations(Map.of(TokenLedger.REVOCATION + "old", record))
+                    .join();
+
+            assertThat(List.of("before", "after"))
+                    .filteredOn(catalog.tokens::admits)
+                    .containsExactly("after");
+        }
+    }
 }

@@ -24,7 +24,7 @@ A member marks its copy when it seeds it, and whenever it has caught up. It vouc
 Every acknowledged write is on a majority, so none is lost unless a majority does not vouch. Then the seed gets a key under `catalog/gap/`, which counts as a revocation of everyone.
 It is in the seed, so no crash can leave a catalog that serves without it. Dropping the grants from the seed was the first plan, but `revoke` must still know the name.
 
-Copies of 0.5.0 have no mark, and an upgrade must keep their tokens. They are believed, unless the data folder has no `lock`, which means that it was emptied for them.
+Copies of 0.5.0 have no mark, and an upgrade must keep their tokens. So the first start of a later release marks them, if the earlier one has used that data folder.
 
 **What is left.** A disk that is put back to a snapshot keeps its mark, and so does an old folder that is moved away and back. If that happens to most members, nothing that they hold has heard of the revocation.
 The same holds for a majority that serves on, cut off, beside a recovered catalog. The token then works until the copies are merged. `TokenHistoryTest` has the first as a known issue.

@@ -10,9 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.Seed;
@@ -67,17 +65,6 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         CatalogFolder files = new CatalogFolder(folder);
         checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
         files.create(new CopyLabel(GroupId.NONE, Roster.first(new Group(listing.members()))), Seed::writeEmpty);
-    }
-
-    /** Notes that a folder has been brought here, which the copies of earlier releases do not show by themselves. */
-    public static void noteArrival(Path folder) {
-        try {
-            for (Copy copy : new CatalogFolder(folder).current()) {
-                new Birthmark(copy).doubtIfAbsent();
-            }
-        } catch (IOException e) {
-            LOG.warn("The copy in {} cannot be marked as restored: {}", folder, e.toString());
-        }
     }
 
     public static boolean hasCopyIn(Path folder) throws IOException {

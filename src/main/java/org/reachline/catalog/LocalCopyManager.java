@@ -232,10 +232,7 @@ final class LocalCopyManager {
 
     /** Makes a new current copy, and sets any other aside. */
     synchronized Copy create(CopyLabel label, CatalogFolder.Filling filling) throws IOException {
-        move(() -> folder.create(label, draft -> {
-            new Birthmark(draft).doubtIfAbsent();
-            filling.fill(draft);
-        }));
+        move(() -> folder.create(label, filling));
         return shelves.current().getFirst().copy();
     }
 
@@ -246,6 +243,7 @@ final class LocalCopyManager {
 
     /** Notes that this member has caught up in a group. A full disk must not stop it for that. */
     synchronized void vouchFor(GroupId group) {
+        leftovers().stream().filter(this::isSurelyOwn).forEach(LocalCopyManager::revokeMark);
         try {
             new Birthmark(currentOf(group)
                             .orElseThrow(() -> new IOException("it has moved"))
@@ -271,6 +269,7 @@ final class LocalCopyManager {
         if (!leftovers().contains(held)) {
             return;
         }
+        revokeMark(held);
         try {
             if (isUnderPresentSecret(held) || held.read().summary().wasNeverUsed()) {
                 folder.delete(held.copy());
@@ -351,5 +350,13 @@ final class LocalCopyManager {
         // The label may have been mended, or its read may have failed only for a while.
         HeldCopy found = HeldCopy.of(copy, folder, seat.listing(), self);
         return same.filter(held -> held.label().equals(found.label())).orElse(found);
+    }
+
+    private static void revokeMark(HeldCopy held) {
+        try {
+            new Birthmark(held.copy()).revoke();
+        } catch (IOException e) {
+            LOG.debug("The mark of {} cannot be changed", held.copy().folder(), e);
+        }
     }
 }

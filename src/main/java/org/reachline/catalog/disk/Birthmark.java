@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.reachline.platform.store.DurableFiles;
@@ -16,15 +17,16 @@ import org.reachline.platform.store.DurableFiles;
  */
 public record Birthmark(Copy copy) {
     private static final String PREFIX = "birthmark-";
+    private static final FileTime VOID = FileTime.fromMillis(0);
 
-    /** A copy of a release before 0.6.0 has no mark, and is believed. */
     public boolean isGenuine() throws IOException {
-        for (Path mark : marks()) {
-            if (!mark.equals(rightName(mark))) {
+        List<Path> marks = marks();
+        for (Path mark : marks) {
+            if (!mark.equals(rightName(mark)) || Files.getLastModifiedTime(mark).equals(VOID)) {
                 return false;
             }
         }
-        return true;
+        return !marks.isEmpty();
     }
 
     /** Notes that this folder holds all that its member has acknowledged in its group. */
@@ -34,18 +36,21 @@ public record Birthmark(Copy copy) {
         Path fresh = Files.move(Files.createFile(draft), rightName(draft), StandardCopyOption.ATOMIC_MOVE);
         for (Path mark : marks()) {
             if (!mark.equals(fresh)) {
-                Files.delete(mark);
+                Files.delete(Files.setLastModifiedTime(mark, VOID));
             }
         }
         DurableFiles.sync(copy.folder());
     }
 
-    /** Keeps a copy without a mark from being believed. */
-    public void doubtIfAbsent() throws IOException {
-        if (marks().isEmpty()) {
-            Files.createFile(copy.folder().resolve(PREFIX + "none"));
-            DurableFiles.sync(copy.folder());
+    /** Notes that later writes are elsewhere. That reaches a backup made of hard links too, which shares the mark. */
+    public void revoke() throws IOException {
+        for (Path mark : marks()) {
+            Files.setLastModifiedTime(mark, VOID);
         }
+    }
+
+    public boolean isAbsent() throws IOException {
+        return marks().isEmpty();
     }
 
     private List<Path> marks() throws IOException {

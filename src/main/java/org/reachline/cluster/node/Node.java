@@ -66,10 +66,6 @@ public final class Node implements AutoCloseable {
 
     private Node(NodeConfig config, Closer parts) throws IOException {
         this.parts = parts;
-        // Every node and every forming has left this file.
-        if (!Files.exists(config.data().resolve(LOCK_FILE))) {
-            CatalogMember.noteArrival(config.data().resolve(CATALOG_FOLDER));
-        }
         lock(config.data());
         Peer self = config.self();
         NettyTransport transport = own(new NettyTransport(
@@ -219,6 +215,7 @@ public final class Node implements AutoCloseable {
 
     private static FileChannel lockFile(Path data) throws IOException {
         Files.createDirectories(data);
+        UpgradeMarks.note(data.resolve(LOCK_FILE), data.resolve(CATALOG_FOLDER));
         return FileChannel.open(data.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 

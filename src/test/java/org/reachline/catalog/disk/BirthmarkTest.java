@@ -5,23 +5,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.catalog.CatalogMember;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.platform.store.Folders;
 
 class BirthmarkTest {
-    @Test
-    void anEarlierReleasesCopyIsBelievedUnlessItHasBeenBroughtHere(@TempDir Path folder) throws IOException {
-        Copy copy = new Copy(folder.resolve("1"));
-        Files.createDirectories(copy.log());
-        Birthmark mark = new Birthmark(copy);
-        assertThat(mark.isGenuine()).isTrue();
-
-        CatalogMember.noteArrival(folder);
-        assertThat(mark.isGenuine()).isFalse();
-
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackupOfHardLinksIsNotBelievedOnceItsOriginalHasGoneOn(boolean inSameCopy, @TempDir Path folder)
+            throws IOException {
+        Path original = Files.createDirectory(folder.resolve("1"));
+        Path backup = Files.createDirectory(folder.resolve("backup"));
+        Birthmark mark = new Birthmark(new Copy(original));
         mark.renew();
-        CatalogMember.noteArrival(folder);
+        for (Path file : Folders.list(original)) {
+            Files.createLink(backup.resolve(file.getFileName()), file);
+        }
         assertThat(mark.isGenuine()).isTrue();
+
+        if (inSameCopy) {
+            mark.renew();
+        } else {
+            mark.revoke();
+        }
+
+        assertThat(new Birthmark(new Copy(backup)).isGenuine()).isFalse();
+        assertThat(mark.isGenuine()).isEqualTo(inSameCopy);
     }
 }

@@ -1,0 +1,32 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.disk.Birthmark;
+import org.reachline.catalog.disk.Copy;
+
+class UpgradeMarksTest {
+    @ParameterizedTest
+    @CsvSource({"true, false, true", "false, false, false", "true, true, false"})
+    void anEarlierReleasesCopyIsBelievedOnlyAtTheUpgrade(
+            boolean used, boolean startedBefore, boolean believed, @TempDir Path data) throws IOException {
+        Path lock = used ? Files.createFile(data.resolve("lock")) : data.resolve("lock");
+        Path catalog = data.resolve("catalog");
+        if (startedBefore) {
+            UpgradeMarks.note(lock, catalog);
+        }
+        Copy copy = new Copy(catalog.resolve("1"));
+        Files.createDirectories(copy.log());
+
+        for (int start = 0; start < 2; start++) {
+            UpgradeMarks.note(lock, catalog);
+            assertThat(new Birthmark(copy).isGenuine()).isEqualTo(believed);
+        }
+    }
+}

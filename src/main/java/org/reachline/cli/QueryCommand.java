@@ -74,9 +74,15 @@ final class QueryCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "query needs the whole graph, so it cannot --fail-fast");
         checkArgument(arguments.size() == (job == null ? 2 : 1), "give either a MODEL or --job ID, and then a FORMULA");
-        Sources sources = constants
-                .addTo(toolData.addTo(job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job)))
-                .withQuery(arguments.getLast());
+        Sources model = job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job);
+        Sources sources = constants.addTo(toolData.addTo(model)).withQuery(arguments.getLast());
+        model.asked()
+                .constants()
+                .forEach((name, value) -> checkArgument(
+                        value.equals(sources.asked().constants().get(name)),
+                        "the job keeps its own --set %s=%s; for another value, ask about the MODEL",
+                        name,
+                        value));
         ParsedModel parsed = ModelReader.parse(sources);
         try (Checks checks = venue.open(options)) {
             Ticket ticket = checks.start(job == null ? arguments.getFirst() : sources.main(), () -> sources);

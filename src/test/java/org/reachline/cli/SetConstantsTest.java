@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.model.language.Sources;
 import org.reachline.testing.Models;
+import org.reachline.testing.ReservedPorts;
 
 /** What {@code --set} does. */
 final class SetConstantsTest {
@@ -95,6 +96,32 @@ final class SetConstantsTest {
                 .isNotEqualTo(PackedSources.of(plain).fingerprint())
                 .isNotEqualTo(PackedSources.of(plain.withConstants(Map.of("trays", 4)))
                         .fingerprint());
+    }
+
+    @Test
+    void aQueryCannotChangeWhatItsJobHasSet(@TempDir Path home) throws Exception {
+        Path model = Files.writeString(
+                home.resolve("m.tnces"),
+                "constant n = 1  module M { place a = n, b  transition t : a -> b } configuration C { instance m : M }");
+        String cluster = "--cluster=" + home.resolve("cluster/cluster.json");
+        try {
+            CommandRun.clusterUp(home, 1, ReservedPorts.take(2)).expect(0);
+            String job = CommandRun.of("submit", cluster, "--set=n=3", model)
+                    .expect(0)
+                    .out()
+                    .strip();
+
+            assertThat(CommandRun.of("query", cluster, "--job", job, "--set=n=3", "m.b")
+                            .expect(0)
+                            .out())
+                    .contains("3 of 4");
+            assertThat(CommandRun.of("query", cluster, "--job", job, "--set=n=5", "m.b")
+                            .expect(2)
+                            .err())
+                    .contains("n=3");
+        } finally {
+            CommandRun.reachline(home, "cluster", "down", "--data", "cluster").expect(0);
+        }
     }
 
     private CommandRun run(String command, String... options) {

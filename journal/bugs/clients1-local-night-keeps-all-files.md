@@ -1,8 +1,8 @@
 # A local check kept the files of all models
 
-Case `local-night-keeps-all-files`. A tester, which is a model, left it as a lead without a script.
+Case `clients1-local-night-keeps-all-files`. Found by a tester, which is a model.
 
-- **How it showed:** Many large models filled the heap. It was noted beside `clients1-night-of-large-models-fills-driver`.
+- **How it showed:** Of 100 nets of 10 MB, the last quarter failed with a full heap.
 - **Cause:** The list of tickets held each model's files until the command ended.
 - **Fix:** `Reporting` lets go of a ticket once its report is written.
 - **Test:** `LauncherTest.theFilesOfAllModelsNeedNotFitIntoTheHeapAtOnce`

@@ -25,7 +25,6 @@ import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.TraceAllowance;
@@ -230,11 +229,8 @@ final class PlannedRun implements TaskRun {
         var _ = CompletableFuture.anyOf(started.counted(), started.outcome())
                 .exceptionally(_ -> true)
                 .join();
-        Optional<GraphManifest> first = started.keptGraph();
-        first.ifPresent(publisher);
-        Outcome outcome = started.outcome().join();
-        started.keptGraph().filter(_ -> first.isEmpty()).ifPresent(publisher);
-        return new Answer(shared.addedTo(outcome), Source.EXPLORED, List.of());
+        started.keptGraph().ifPresent(publisher);
+        return new Answer(shared.addedTo(started.outcome().join()), Source.EXPLORED, List.of());
     }
 
     /** Says that the calling thread composes from now on. */

@@ -48,6 +48,18 @@ final class FairPathsTest {
         ModelOnDisk.of(folder, line.formatted("idle leads to done")).check().expect(0);
     }
 
+    @Test
+    void aRareFaultIsNoWayOutOfALoopOfUrgentSwitches() throws IOException {
+        ModelOnDisk line = ModelOnDisk.of(folder, """
+                module M { place asked = 1, done, powered = 1  transition finish : asked[2, 2] -> done
+                  anytime transition glitch : powered -> powered  rare glitch }
+                configuration A { instance m : M }  configuration B extends A { }
+                initial A  urgent switch there : A -> B keep all  urgent switch home : B -> A
+                allow no_standstill  property answered : m.asked leads to m.done""");
+
+        assertThat(line.failures()).containsExactly("fair_path_exists in A", "fair_path_exists in B");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"compose", "explore"})
     void switchingInNoTimeIsNoPathForAResponse(String method) throws IOException {

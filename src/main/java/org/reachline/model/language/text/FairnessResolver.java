@@ -1,5 +1,7 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,10 +126,11 @@ final class FairnessResolver {
     /** For a {@code leads to}, switching for ever in no time is a path only where no step can follow. */
     private Claim inWholeGraph(IntPredicate waived, List<Claim> others) {
         int configurations = model.configurations().size();
-        if (IntStream.range(0, configurations).allMatch(this::surelyLeavesAPath)) {
+        boolean progressing = !model.switches().isEmpty() && others.stream().anyMatch(Claim.LeadsTo.class::isInstance);
+        if (IntStream.range(0, configurations).allMatch(this::surelyLeavesAPath)
+                && !(progressing && mayNeedRareStepsToProgress())) {
             return Claim.Holds.ALWAYS;
         }
-        boolean progressing = !model.switches().isEmpty() && others.stream().anyMatch(Claim.LeadsTo.class::isInstance);
         List<StateFormula> ways = new ArrayList<>(List.of(StateFormula.in(configurations, waived), HAS_PATH));
         if (progressing) {
             Fires anyStep = new Fires(model.configurations().stream()
@@ -139,6 +142,17 @@ final class FairnessResolver {
         return new Claim.Holds(
                 StateFormula.allGlobally(StateFormula.or(ways)),
                 new ClaimScope(List.of(), steps(false), steps(true), progressing));
+    }
+
+    /** A loop of urgent switches lets no path end at rest, so even an {@code anytime} step may be all that is left. */
+    private boolean mayNeedRareStepsToProgress() {
+        ListMultimap<Integer, Integer> targets = ArrayListMultimap.create();
+        model.switches().stream()
+                .filter(Switch::urgent)
+                .forEach(change -> targets.put(change.source(), change.target()));
+        return lines.values().stream().anyMatch(Line::rare)
+                && DependencyOrder.findCycle(List.copyOf(targets.keySet()), targets::get)
+                        .isPresent();
     }
 
     /** A local property sees no switch, but a wait is sure to leave by an urgent one. */

@@ -1,10 +1,12 @@
 package org.reachline.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.check.Findings;
+import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.exit.ExitCode;
@@ -65,6 +68,41 @@ class ReleasedPassesTest {
             assertJudged(ledger, "compared.tnces", ExitCode.NO_VERDICT, ExitCode.NO_VERDICT, OutdatedPasses.VERDICT);
             assertJudged(ledger, "known.tnces", ExitCode.FOUND, ExitCode.NO_VERDICT, OutdatedPasses.VERDICT);
         }
+    }
+
+    /** The exit codes are those of {@code --new-only}, as if only some rules had been mended since. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0, 0", "1, 0, 3, 0", "0, 1, 0, 3", "1, 1, 3, 3"})
+    void aMendedReaderOrComparisonLeavesTheOtherPassesStanding(
+            int readerAge, int comparisonAge, int ofNet, int ofComparison) throws IOException {
+        JudgingRules now = JudgingRules.CURRENT;
+        JudgingRules then =
+                new JudgingRules(now.engines(), now.pnmlReader() - readerAge, now.comparison() - comparisonAge);
+        ReleasedFiles.unpack("ca673bfc-set-aside.zip", folder);
+        try (TestLedger ledger = TestLedger.form(folder.resolve("new"), LedgerLimits.DEFAULT)) {
+            ledger.merge(ledger.contentsOf(new Copy(folder.resolve("n1/catalog/set-aside/1/1"))));
+
+            assertThat(Stream.of("clean.tnces", "stuck.tnces", "clean.pnml", "compared.tnces", "known.tnces")
+                            .map(model -> asJudgedBy(then, ledger, job(ledger, model))))
+                    .extracting(ExitCode::of, ExitCode::ofNewFindings)
+                    .containsExactly(
+                            tuple(0, 0),
+                            tuple(1, 1),
+                            tuple(ofNet, ofNet),
+                            tuple(0, ofComparison),
+                            tuple(1, ofComparison));
+        }
+    }
+
+    private static Result asJudgedBy(JudgingRules rules, TestLedger ledger, JobRecord job) {
+        Result stored = stored(ledger, job);
+        EndRecord end = new EndRecord(Status.COMPLETE, 0, 0, Packed.ofValue(JobOutline.of(stored)), 0, rules);
+        OutdatedPasses outdated =
+                new OutdatedPasses(asked -> ledger.jobs.spec(asked).sources());
+        Result shown = outdated.amended(job, end, Packed.ofCargo(stored)).unpack(Result.class);
+        assertThat(outdated.amended(job, end).verdicts().unpack(JobOutline.class))
+                .isEqualTo(JobOutline.of(shown));
+        return shown;
     }
 
     @Test

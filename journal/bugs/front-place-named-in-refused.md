@@ -7,3 +7,4 @@ Case `front-place-named-in-refused`. Found by a tester, which is a model.
 - **Fix:** It is an operator only if the text can go on after that operand, which the parser looks ahead for.
 - **Test:** `PropertyNamesTest.aPlaceMayHaveTheNameOfAnyWordOfAProperty`.
 - **Cost:** None. `EX` before `anytime transition` has two readings and keeps the old one, which is refused unless there is a place `anytime`. Double quotes settle it.
+- **Elsewhere:** A place called `property`, `fair` or `rare` after `->` was a syntax error before such a line. It takes the same look-ahead: `aWordAfterAnArrowStartsAMemberOnlyIfTheRestOfOneFollows`.

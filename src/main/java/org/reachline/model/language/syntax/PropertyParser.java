@@ -105,9 +105,13 @@ public final class PropertyParser {
 
     /** Whether a word that is not reserved starts a member of a block, and is not the name that ends the one before. */
     static boolean atMember(Tokens tokens) {
-        return (tokens.at("property") || tokens.at("fair") || tokens.at("rare"))
-                && tokens.following().kind() == SourceToken.Kind.NAME
-                && !tokens.following().is("anytime");
+        if (!(tokens.at("property") || tokens.at("fair") || tokens.at("rare"))
+                || tokens.following().kind() != SourceToken.Kind.NAME) {
+            return false;
+        }
+        PropertyParser parser = new PropertyParser(tokens);
+        parser.keywords = List.of("property", "anytime");
+        return tokens.following().is("anytime") ? !tokens.peek(2).is("transition") : parser.operandFollows();
     }
 
     private PropertyExpression implication(int depth) {

@@ -33,7 +33,7 @@ class Net:
         self.basic_inputs: set[str] = set()
         self.invariants: dict[str, Formula] = {}
         self.properties: dict[str, Property] = {}
-        # The formulas of each local property as they are written, in a fixed order.
+        # The formulas of each local property with the values of their constants, in a fixed order.
         self.texts: dict[str, tuple] = {}
         self.fairness = set(model.fairness)
         self.connections: list[tuple[str, str]] = []
@@ -62,14 +62,14 @@ class Net:
             self.required += [prefix + port for port in block.required]
             self.basic_inputs.update(prefix + port for port in block.event_inputs if not block.instances)
             hiding = {"delay": delay, **{place: prefix + place for place in block.places}} if prefix else {}
+            constants = {name: self.model.number(name) for name in self.model.constants if name not in hiding}
             self.invariants.update({prefix + n: prefixed(prefix, f, hiding) for n, f in block.invariants.items()})
             for claim in block.properties:
                 if (prefix + claim.name, self.name) not in self.model.allowed:
                     first, response = prefixed(prefix, claim.first, hiding), prefixed(prefix, claim.response, hiding)
-                    self.texts[prefix + claim.name] = unordered(claim.first), claim.response and unordered(
-                        claim.response
-                    )
                     self.properties[prefix + claim.name] = replace(claim, first=first, response=response)
+                    sides = (prefixed("", side, constants) for side in (claim.first, claim.response) if side)
+                    self.texts[prefix + claim.name] = tuple(map(unordered, sides))
             self.fairness.update((kind, prefix + path) for kind, path in block.fairness)
             self.connections += [(prefix + source, prefix + target) for source, target in block.connections]
         for source, target in self.connections:

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.model.Claim;
+import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.testing.Models;
@@ -71,6 +72,33 @@ final class PropertyNamesTest {
         assertThat(modes("place alarm", "output condition alarm = bad", "property p : " + formula)
                         .failures())
                 .containsExactly("p");
+    }
+
+    @Test
+    void aWaitCarriesOverFromAConstantToItsValue() throws IOException {
+        ModelOnDisk line = ModelOnDisk.of(folder, """
+                constant one = 1
+                module Oven(time) { place idle = 1, busy  transition load : idle[1, inf] -> busy  transition unload : busy[time, inf] -> idle }
+                configuration A { instance o : Oven(4)  property p : o.busy >= one leads to o.idle within 7 }
+                configuration B { instance o : Oven(5)  property p : o.busy >= 1 leads to o.idle within 7 }
+                initial A  switch change : A -> B keep o""");
+
+        assertThat(line.failures()).containsExactly("p in A");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "property property in :, 1",
+        "fair property in :, 1",
+        "rare fair t property p :, 1",
+        "property anytime :, 0"
+    })
+    void aWordAfterAnArrowStartsAMemberOnlyIfTheRestOfOneFollows(String words, int arcs) {
+        Model model = Models.parse("module M { place a = 1, property, fair, rare  transition t : a -> " + words
+                + " a }  configuration C { instance m : M }");
+
+        assertThat(model.configurations().getFirst().transitions().getFirst().puts())
+                .hasSize(arcs);
     }
 
     @Test

@@ -30,7 +30,7 @@ import org.reachline.model.language.syntax.Reference;
  * Resolves the checked properties of modules and configurations. Those with the same full name and the same text are one
  * <i>family</i>: a wait can carry over from one to the other, and their claims share their formulas. Use once.
  *
- * <p>The text is taken as written, with no name replaced by its value. So it is the text of every member, and each of its names
+ * <p>The text is that of their {@link PlainSyntax}. So it is the text of every member, and each of its names
  * is resolved where that member stands.
  */
 final class LocalProperties {
@@ -49,14 +49,6 @@ final class LocalProperties {
 
     /** A property where it stands in one configuration. */
     private record Site(InstanceScope scope, Declaration.Property declared) {
-        /** Drops parentheses that mean nothing here, so that they do not part a family. */
-        static Site of(InstanceScope scope, Declaration.Property declared) {
-            return new Site(
-                    scope,
-                    declared.withoutIdleBrackets(
-                            path -> scope.owner(path).orElseThrow().block.hasStep(path.last())));
-        }
-
         String name() {
             return scope.prefix + declared.name().text();
         }
@@ -77,12 +69,16 @@ final class LocalProperties {
     LocalProperties(Model model, List<Signals> wirings, List<Declaration.Allow> waivers) {
         this.model = model;
         this.wirings = wirings;
+        IdentityHashMap<Declaration.Property, Declaration.Property> plain = new IdentityHashMap<>();
         for (int index = 0; index < wirings.size(); index++) {
             Map<String, Site> sites = new LinkedHashMap<>();
+            // An inherited property may name an instance that has been replaced.
+            wirings.get(index).root().block.properties.values().forEach(member -> plain.remove(member.declared()));
             wirings.get(index)
                     .root()
                     .forEach(scope -> scope.block.properties.values().stream()
-                            .map(member -> Site.of(scope, member.declared()))
+                            .map(member -> new Site(
+                                    scope, plain.computeIfAbsent(member.declared(), new PlainSyntax(scope)::of)))
                             .forEach(site -> sites.put(site.name(), site)));
             Set<String> waived = waivedIn(model.configurations().get(index).name(), waivers, sites.keySet());
             for (Site site : sites.values()) {

@@ -206,6 +206,9 @@ final class CatalogCommand {
                 .orElse("");
         out().println("May be lost: jobs and results" + since + " that only " + holders + " held.");
         out().println("They are merged if a node returns with such a disk.");
+        if (!recovery.earlier()) {
+            out().println("All tokens have ended. Make new ones with 'token create'.");
+        }
     }
 
     /** A leader that has only just begun, as after the last change of members, does not list every node yet. */

@@ -12,3 +12,6 @@ While a shortening is under way, the leader no longer advises a restart with the
 **Test.** `MembersRetentionTest`, the last two tests.
 
 **Cost.** A value that one member raised by mistake takes restarts of all to undo, as the manual says.
+
+**Wrong guess.** The first fix trusted the stands that 0.5.0 had stored. Another tester, also a model, showed the loss on an upgraded catalog (`breakcat-upgraded-retention-shortened-by-one`).
+They are now raised when they are first read (`RetentionTest`). A shortening that was half done before the upgrade must be begun again.

@@ -54,7 +54,12 @@ public final class RetentionLedger {
         this.self = self.name();
         defaultMillis = byDefault.toMillis();
         stored = lead.get(KEY).map(value -> Records.read(value, Stored.class)).orElse(null);
-        shortenings = shorteningsIn(lead.get(SHORTENINGS_KEY));
+        Optional<byte[]> counted = lead.get(SHORTENINGS_KEY);
+        shortenings = shorteningsIn(counted);
+        if (stored != null && counted.isEmpty()) {
+            // Releases up to 0.5.0 left the other members' stands behind when one lengthened the retention.
+            stored = stored.raisedTo(stored.keptMillis());
+        }
     }
 
     /** Returns the retention that the catalog's value under {@link #KEY} tells. */

@@ -1,11 +1,14 @@
 package org.reachline.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +20,7 @@ import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.RetentionLimits;
 
 /** A job stays for its retention, and no longer, whatever the clocks do. */
@@ -100,6 +104,21 @@ class RetentionTest {
         assertStaysForItsRetention(expired);
         assertThat(ledger.holds(ledger.finish(submission("key", 2)))).isTrue();
         assertThat(ledger.holds(expired)).isFalse();
+    }
+
+    @Test
+    void oneMemberCannotShortenWhatItLengthenedUnderAnEarlierRelease() {
+        Map<String, RetentionLedger.Stand> stands =
+                Map.of(ledger.self.name(), new RetentionLedger.Stand(900, 900), "b", new RetentionLedger.Stand(30, 30));
+        ledger.lead
+                .write(Map.of(RetentionLedger.KEY, Records.write(new RetentionLedger.Stored(900, stands))), Set.of())
+                .join();
+        ledger.takeOver();
+        List<Peer> members = List.of(ledger.self, peer("b"));
+
+        members.forEach(member -> ledger.retention.hear(member, 30));
+
+        assertThat(ledger.retention.review(members)).hasValue(Duration.ofMillis(900));
     }
 
     private void assertStaysForItsRetention(String... jobs) {

@@ -91,15 +91,22 @@ final class Launch {
 
     /** A node of the cluster that this one is a copy of would answer in its place, with the same name and secret. */
     private void requireItsPort(Peer node) throws IOException {
-        for (Stopwatch watch = Stopwatch.createStarted();
-                processes.find(node).isEmpty() && PortProbe.isListening(node.host(), node.port());
-                Uninterruptibles.sleepUninterruptibly(POLL)) {
-            if (watch.elapsed().compareTo(TIME_TO_FREE_A_PORT) > 0) {
-                throw new IOException(
-                        "%s could not start, since another process has its port %s. If this folder is a copy of a running cluster's, stop that cluster first"
-                                .formatted(node.name(), node.port()));
-            }
+        if (processes.find(node).isEmpty() && !portBecomesFree(node)) {
+            throw new IOException(
+                    "%s could not start, since another process has its port %s. If this folder is a copy of a running cluster's, stop that cluster first"
+                            .formatted(node.name(), node.port()));
         }
+    }
+
+    /** Waits for as long as a process that has ended may keep its port. */
+    static boolean portBecomesFree(Peer node) {
+        for (Stopwatch watch = Stopwatch.createStarted(); PortProbe.isListening(node.host(), node.port()); ) {
+            if (watch.elapsed().compareTo(TIME_TO_FREE_A_PORT) > 0) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL);
+        }
+        return true;
     }
 
     /** Such a node may wait for a member that has yet to be started, so it must not keep others from starting. */

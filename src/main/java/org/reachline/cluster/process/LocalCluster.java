@@ -122,6 +122,8 @@ public final class LocalCluster {
     private static void stop(List<Peer> nodes, Processes processes) throws IOException {
         Supplier<List<ProcessHandle>> running = () ->
                 nodes.stream().flatMap(node -> processes.find(node).stream()).toList();
+        List<Peer> stopping =
+                nodes.stream().filter(node -> processes.find(node).isPresent()).toList();
         running.get().forEach(ProcessHandle::destroy);
         for (Stopwatch watch = Stopwatch.createStarted(); !running.get().isEmpty(); ) {
             if (watch.elapsed().compareTo(LONGEST_STOP) > 0) {
@@ -131,6 +133,10 @@ public final class LocalCluster {
                 running.get().forEach(ProcessHandle::destroyForcibly);
             }
             Uninterruptibles.sleepUninterruptibly(POLL);
+        }
+        // A process that ends loses its command line before its ports and locks.
+        for (Peer node : stopping) {
+            var _ = Launch.portBecomesFree(node);
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.Set;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.leftover.LocalPagedTable;
+import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.raft.StoredCopy;
 
@@ -40,8 +43,7 @@ final class JobFacts {
             for (Copy copy : Iterables.concat(files.current(), files.shelved())) {
                 try {
                     Table table = StoredCopy.read(copy, GroupId.NONE).table();
-                    table.verifyFiles();
-                    facts.addAll(in(table.fingerprints(""), List.of("end/", "other-end/")));
+                    facts.addAll(in(withoutDamagedJobs(table), List.of("end/", "other-end/")));
                 } catch (IOException _) {
                     // It is empty, or has just changed.
                 }
@@ -50,6 +52,28 @@ final class JobFacts {
             // Likewise.
         }
         return facts;
+    }
+
+    /** Leaves out the jobs of which a record or a part of the files cannot be read. */
+    private static Map<String, Long> withoutDamagedJobs(Table table) throws IOException {
+        PagedTable values = new LocalPagedTable(table);
+        Set<String> damaged = new HashSet<>();
+        for (String key : table.sizes("").keySet()) {
+            if (values.readIfWhole(key).isEmpty()) {
+                damaged.add(nameIn(key));
+            }
+        }
+        for (String key : table.sizes("job/").keySet()) {
+            String record = new String(values.readIfWhole(key).orElse(new byte[0]), StandardCharsets.ISO_8859_1);
+            if (damaged.stream().anyMatch(record::contains)) {
+                damaged.add(nameIn(key));
+            }
+        }
+        return Maps.filterKeys(table.fingerprints(""), key -> !damaged.contains(nameIn(key)));
+    }
+
+    private static String nameIn(String key) {
+        return Splitter.on('/').splitToList(key).get(1);
     }
 
     private static Map<String, Long> fingerprints(Catalog.Lead lead) {

@@ -1,19 +1,19 @@
 package org.reachline.cluster.jobs;
 
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** The jobs that have ended, and since when each is kept, by the {@link UptimeClock}. For one thread. */
 final class Expiries {
     private record Kept(long sinceMillis, LedgerEntry entry) {}
 
-    private final Map<LedgerEntry, Kept> byEntry = new IdentityHashMap<>();
-    private final SortedSet<Kept> oldestFirst = new TreeSet<>(Comparator.comparingLong(Kept::sinceMillis)
+    private final Map<LedgerEntry, Kept> byEntry = new HashMap<>();
+    private final NavigableSet<Kept> oldestFirst = new TreeSet<>(Comparator.comparingLong(Kept::sinceMillis)
             .thenComparingLong(kept -> kept.entry().rank()));
 
     /** Has a job's retention count from this time, unless it counts from a later one. Tells whether that is a change. */

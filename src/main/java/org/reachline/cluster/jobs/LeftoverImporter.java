@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.leftover.LeftoverMerger;
@@ -131,7 +131,7 @@ public final class LeftoverImporter implements LeftoverMerger {
             throw new IOException("the disks of the catalog's members are full; free some space there");
         }
         try {
-            while (!await(CompletableFuture.supplyAsync(() -> ledgers.jobs().adopt(found), ledgersThread))) {
+            while (!isAdopted(found)) {
                 await(lead.confirm());
             }
             return found.bytes();
@@ -140,15 +140,22 @@ public final class LeftoverImporter implements LeftoverMerger {
         }
     }
 
+    private boolean isAdopted(LeftoverJob found) throws IOException {
+        AtomicBoolean adopted = new AtomicBoolean();
+        onLedgersThread(() -> adopted.set(ledgers.jobs().adopt(found)));
+        return adopted.get();
+    }
+
     private void onLedgersThread(Runnable change) throws IOException {
         await(CompletableFuture.runAsync(change, ledgersThread));
     }
 
     /** Gives up when the lead ends, since the ledgers' thread may have ended too. */
-    private <T extends @Nullable Object> T await(CompletableFuture<T> future) throws IOException {
+    private void await(CompletableFuture<Void> future) throws IOException {
         while (!lead.ended().isDone()) {
             try {
-                return Uninterruptibles.getUninterruptibly(future, Duration.ofSeconds(1));
+                Uninterruptibles.getUninterruptibly(future, Duration.ofSeconds(1));
+                return;
             } catch (ExecutionException e) {
                 Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
                 throw new IOException(e.getCause());

@@ -3,7 +3,7 @@ import { count, element, list, number } from "./dom.js";
 import { OF_QUERY } from "./standing.js";
 import { propertyFailures, undecidedName } from "./verdicts.js";
 
-const COMMENT = /#[^\n\v\f\r\u0085\u2028\u2029]*/g;
+const QUOTED_OR_COMMENT = /"[^"]*"|#[^\n\v\f\r\u0085\u2028\u2029]*/g;
 
 export function query(formula, result) {
   const answer = result.properties?.find(({ name }) => name === "query");
@@ -27,7 +27,7 @@ export function query(formula, result) {
 function wording(formula, { holds, value, least, message }, states) {
   const all = count(states, "state");
   if (!holds) return `fails among ${all}: ${message}`;
-  const isResponse = /\bleads\s+to\b/.test(formula.replace(COMMENT, "").replaceAll("\u0085", " "));
+  const isResponse = /\bleads[\p{Z}\p{C}]+to\b/u.test(formula.replace(QUOTED_OR_COMMENT, " "));
   if (value !== undefined && !isResponse) return `${number(value)} of ${all}`;
   return [
     `holds among ${all}`,

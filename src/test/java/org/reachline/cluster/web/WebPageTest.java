@@ -567,6 +567,22 @@ class WebPageTest {
         assertThat(find("#query").getText()).contains(answer).doesNotContain(" of 1 state");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"\"p#1\" leads to \"p#1\" | holds among 1 state", "\"a leads to b\" | 0 of 1 state"})
+    void aQuotedNameDoesNotChangeTheKindOfAQuery(String formula, String answer) {
+        addJob(Models.sources("""
+                <pnml><net id="n" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="g">
+                  <place id="p#1"><initialMarking><text>1</text></initialMarking></place><place id="a leads to b"/>
+                </page></net></pnml>
+                """).withQuery(formula));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#query").getText()).contains(answer);
+    }
+
     @Test
     void whatTheWholeModelLeavesUndecidedShowsInEachConfigurationAndBesideAFinding() {
         addJob(Models.sources(LAMP + "property dark : EF lamp.off"));

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +39,8 @@ public final class ParquetExport {
     private static final int LEAST_STRETCHES = 64;
 
     private static final int LEAST_STATES_OF_A_STRETCH = 1 << 16;
+
+    private static final long FULL_BELOW_BYTES = 16 << 20;
 
     private final ExportFolder folder;
     private final StretchWriter writer;
@@ -85,8 +88,21 @@ public final class ParquetExport {
     }
 
     private Written run(ExportLocks locks, OptionalLong edges) throws IOException {
+        try {
+            return attempt(locks, edges, false);
+        } catch (IOException | UncheckedIOException failure) {
+            // Java tells the cause only in words, so the room that is left decides whether the disk is full.
+            if (watch.roomAt(folder.path()) >= FULL_BELOW_BYTES
+                    || folder.placedIds().stream().noneMatch(this::isOwn)) {
+                throw failure;
+            }
+            return attempt(locks, edges, true);
+        }
+    }
+
+    private Written attempt(ExportLocks locks, OptionalLong edges, boolean diskWasFull) throws IOException {
         Optional<Written> before = wholeGraph();
-        List<StretchReceipt> own = before.isPresent() ? List.of() : writeShare(locks);
+        List<StretchReceipt> own = before.isPresent() ? List.of() : writeShare(locks, diskWasFull);
         try (FileLock _ = locks.awaitTurn()) {
             ExportOwnership.require(folder);
             // Another process may have completed the folder with what an earlier one had written of this share.
@@ -119,7 +135,7 @@ public final class ParquetExport {
     }
 
     /** Writes the drafts of the stretches that are missing, and returns the receipts of the whole share. */
-    private List<StretchReceipt> writeShare(ExportLocks locks) throws IOException {
+    private List<StretchReceipt> writeShare(ExportLocks locks, boolean diskWasFull) throws IOException {
         List<StretchReceipt> receipts = folder.receipts();
         checkArgument(
                 share.equals(all)
@@ -142,26 +158,52 @@ public final class ParquetExport {
                         .stream())
                 .toList();
         long left = missing.stream().mapToLong(IdRange::size).sum();
-        long bytes = left == 0 ? 0 : Math.round((double) writer.estimateBytes() * left / all.size());
+        long bytes = left == 0 ? 0 : Math.round(bytesPerState(own) * left);
         // Some file systems show the room of deleted files only later.
-        watch.begin(left, bytes, makeRoom(bytes, own, locks) ? null : folder.path());
+        watch.begin(left, bytes, makeRoom(bytes, own, locks, diskWasFull) ? null : folder.path());
         own.addAll(forEach(missing, this::write));
         return own;
     }
 
     /** Deletes the earlier files ahead of their time if the new ones fit in their room, but not beside them. Returns whether it has. */
-    private boolean makeRoom(long bytes, List<StretchReceipt> own, ExportLocks locks) throws IOException {
+    private boolean makeRoom(long bytes, List<StretchReceipt> own, ExportLocks locks, boolean diskWasFull)
+            throws IOException {
         long lacking = bytes - watch.roomAt(folder.path());
-        if (lacking > 0
-                && lacking <= staleIds(own).stream().mapToLong(folder::bytesOf).sum()) {
-            watch.note("deleting the earlier export first, since the disk cannot hold both");
-            try (FileLock _ = locks.awaitTurn()) {
-                ExportOwnership.require(folder);
-                discardAllBut(own);
-            }
-            return true;
+        if (lacking <= 0 && !diskWasFull) {
+            return false;
         }
-        return false;
+        List<Path> replaced = own.stream()
+                .flatMap(receipt -> receipt.files().stream())
+                .filter(file -> Files.exists(folder.draftOf(file.path())))
+                .map(file -> folder.path().resolve(file.path()))
+                .toList();
+        if (lacking
+                > staleIds(own).stream().mapToLong(folder::bytesOf).sum()
+                        + replaced.stream()
+                                .mapToLong(file -> file.toFile().length())
+                                .sum()) {
+            return false;
+        }
+        watch.note("deleting the earlier export first, since the disk cannot hold both");
+        try (FileLock _ = locks.awaitTurn()) {
+            ExportOwnership.require(folder);
+            discardAllBut(own);
+            for (Path file : replaced) {
+                Files.deleteIfExists(file);
+            }
+        }
+        return true;
+    }
+
+    /** Once half of the share is written, its files tell more than a sample does. */
+    private double bytesPerState(List<StretchReceipt> own) {
+        long states = own.stream().mapToLong(receipt -> receipt.ids().size()).sum();
+        long bytes = own.stream()
+                .mapToLong(receipt -> receipt.states().bytes()
+                        + receipt.edges().bytes()
+                        + receipt.steps().bytes())
+                .sum();
+        return states > share.size() / 2 ? (double) bytes / states : (double) writer.estimateBytes() / all.size();
     }
 
     private Written publish(List<StretchReceipt> own, OptionalLong edges) throws IOException {

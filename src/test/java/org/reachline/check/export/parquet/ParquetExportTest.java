@@ -175,6 +175,33 @@ class ParquetExportTest {
         }
     }
 
+    @Test
+    void anExportThatOutgrowsItsEstimateTakesTheRoomOfTheEarlierOne() throws IOException {
+        Path manifest = folder.resolve("graph/manifest.json");
+        try (NumberedGraph earlier = KeptGraphs.of(RACKS.replace("Run", "Old"), folder);
+                NumberedGraph graph = KeptGraphs.of(RACKS, folder)) {
+            export(earlier, Integer.MAX_VALUE, EDGES);
+            StretchWriter real = new GraphStretches(graph);
+            AtomicBoolean full = new AtomicBoolean();
+            StretchWriter filling = Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> {
+                if (method.getName().equals("write")
+                        && ((IdRange) arguments[0]).end() == graph.states()
+                        && Files.exists(manifest)) {
+                    full.set(true);
+                    throw new IOException("No space left on device");
+                }
+                return method.getName().equals("estimateBytes") ? Long.valueOf(1) : method.invoke(real, arguments);
+            });
+
+            export(
+                    filling,
+                    new IdRange(0, graph.states()),
+                    new ExportWatch(_ -> {}, _ -> full.get() ? 0 : Long.MAX_VALUE));
+
+            assertThat(manifest).content().contains(real.graph());
+        }
+    }
+
     private void assertHoldsOnlyThePusher() throws SQLException {
         assertThat(folder.resolve("graph").toFile().list())
                 .containsExactlyInAnyOrder("states", "edges", "steps.parquet", "manifest.json");

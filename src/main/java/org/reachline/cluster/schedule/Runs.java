@@ -19,7 +19,6 @@ import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
-import org.reachline.model.canonical.TaskQuestions;
 
 /** The tasks that jobs wait for, and their runs. Jobs that ask for the same task share it, and it lives as long as one of them waits. */
 final class Runs {
@@ -108,9 +107,17 @@ final class Runs {
         return durable;
     }
 
-    /** Returns the task of a run that answers some of these questions, and whose checkpoints an earlier driver of the job has waited for. */
-    Optional<Packed> resumable(ScheduledJob job, TaskQuestions questions) {
-        return checkpoints.tasks().serving(questions, run -> notes.claims(job.id(), run));
+    /** Returns the task of a run that answers some of a task's questions, has saved more, and was awaited by an earlier driver of the job. */
+    Optional<Packed> resumable(ScheduledJob job, TaskSpec own) {
+        return checkpoints
+                .tasks()
+                .serving(
+                        own.questions(),
+                        run -> notes.claims(job.id(), run) && savedStates(run) > savedStates(own.run()));
+    }
+
+    private long savedStates(String run) {
+        return checkpoints.newest(run).map(CheckpointLedger.Mark::states).orElse(-1L);
     }
 
     /** Ends a job's wait, and tells whether no other job waits. */

@@ -375,13 +375,14 @@ public final class Scheduler {
         return payer.isPresent() && attempts.adopt(spec, payer.get());
     }
 
-    /** Refers a patient request to a run that answers some of its questions, unless work on the very task may have begun. */
+    /** Refers a patient request to a run that answers some of its questions: one that the job can resume, or one under way unless work on the very task may have begun. */
     private Optional<LeaderOrder.Reply> overlap(ScheduledJob job, TaskSpec task) {
-        if (!task.patient() || runs.needsFiles(task.run()) || orphans.has(task.run())) {
+        if (!task.patient()) {
             return Optional.empty();
         }
-        Collection<AwaitedTask> underWay = takingOver && !job.ofThisLead ? List.of() : runs.tasks();
-        return runs.resumable(job, task.questions())
+        boolean begun = (takingOver && !job.ofThisLead) || runs.needsFiles(task.run()) || orphans.has(task.run());
+        Collection<AwaitedTask> underWay = begun ? List.of() : runs.tasks();
+        return runs.resumable(job, task)
                 .or(() -> task.questions()
                         .bestServedBy(underWay, other -> other.spec.questions())
                         .map(other -> other.spec.task()))

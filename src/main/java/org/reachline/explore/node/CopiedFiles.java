@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
@@ -153,20 +152,20 @@ final class CopiedFiles implements RunFiles {
             if (isSelf(peer)) {
                 return held();
             }
-            return call(peer, Operation.KEEP, name, content)
-                    .handle((leaving, failure) -> {
-                        boolean stays = failure == null && !Cbor.read(leaving, Boolean.class);
+            CompletableFuture<byte[]> reply = call(peer, Operation.KEEP, name, content);
+            return reply.thenApply(leaving -> {
+                        holders.add(peer);
+                        return !Cbor.read(leaving, Boolean.class);
+                    })
+                    .exceptionally(_ -> false)
+                    .thenCompose(stays -> {
                         keepers.note(peer, stays);
                         staying += stays ? 1 : 0;
-                        if (failure == null) {
-                            holders.add(peer);
-                        }
                         if (staying < 2 && holders.size() < MOST_HOLDERS && targets.hasNext()) {
                             return next();
                         }
-                        return holders.size() > 1 ? held() : CompletableFuture.<List<Peer>>failedFuture(failure);
-                    })
-                    .thenCompose(Function.identity());
+                        return holders.size() > 1 ? held() : CompletableFuture.failedFuture(reply.exceptionNow());
+                    });
         }
 
         private CompletableFuture<List<Peer>> held() {

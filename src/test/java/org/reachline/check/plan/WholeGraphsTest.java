@@ -150,7 +150,7 @@ class WholeGraphsTest {
                 Store.class,
                 (_, method, arguments) -> method.getName().equals("put")
                                 && new String((byte[]) arguments[0], US_ASCII).startsWith("part ")
-                        ? Boolean.TRUE
+                        ? true
                         : method.invoke(whole, arguments));
 
         try (LocalChecker checker = new LocalChecker(folder, evicting, 1, 1 << 28)) {

@@ -50,6 +50,28 @@ class SavedWorkTest {
         assertThat(cluster.catalog.durable.keySet()).noneMatch(key -> key.startsWith("checkpoint"));
     }
 
+    @Test
+    void aBorrowedSearchIsResumedThoughTheBorrowerHasBegunItsOwn() {
+        cluster.borrowing = true;
+        SimulatedClient lender = cluster.submit("ada", options(0, 1_000), LONG);
+        cluster.time.pass(60_000);
+        long states = cluster.attempts.getLast().progress().states();
+        cluster.borrowersPatienceMillis = 5_000;
+        cluster.submit("bob", options(0, 1_000), List.of(SimulatedTask.of(1, 1e9)));
+        cluster.time.pass(2_000);
+        lender.cancelling = true;
+        cluster.time.pass(20_000);
+        assertThat(cluster.catalog.durable.keySet())
+                .filteredOn(key -> key.startsWith("checkpoints/"))
+                .hasSize(2);
+        cluster.attempts.clear();
+
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.time.pass(30_000);
+
+        assertThat(cluster.attempts).anyMatch(attempt -> attempt.resumedStates >= states);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, true", "0, false", "5, true", "5, false"})
     void aSearchLeavesANodeWhoseDiskIsFull(int spread, boolean coordinator) {

@@ -119,6 +119,11 @@ final class SimulatedEngine implements Engine {
                     : plain;
             CompletableFuture<LeaderOrder.Reply> reply =
                     simulation.borrowing ? borrow(task, job, requests, true) : requests.ask(spec, task.entered());
+            if (simulation.borrowersPatienceMillis > 0) {
+                life.after(simulation.borrowersPatienceMillis, () -> {
+                    var _ = borrow(task, job, requests, false);
+                });
+            }
             if (task.entered()) {
                 replies.add(reply);
             } else {

@@ -84,6 +84,8 @@ final class Simulation {
 
     /** Whether tasks with as many states differ only in their claims, so that a job may borrow another's run. */
     boolean borrowing;
+    /** After this long, unless it is 0, a borrower also asks for its own run. */
+    long borrowersPatienceMillis;
 
     /** Whether an attempt needs the links between all its members, and not just its coordinator's. */
     boolean breaksAtAnyCutLink;

@@ -450,6 +450,15 @@ class LauncherTest {
                 .containsOnly(Status.COMPLETE);
     }
 
+    @Test
+    void askingForHelpLeavesAReport() throws Exception {
+        Path report = Files.writeString(folder.resolve("helped.xml"), "<testsuites errors='0'/>");
+
+        reachline("check", "--junit", report, "--help").expect(0);
+
+        assertThat(report).hasContent("<testsuites errors='0'/>");
+    }
+
     private static void kill(String name) throws Exception {
         JsonNode node = nodes().valueStream()
                 .filter(one -> one.get("name").asText().equals(name))

@@ -93,4 +93,18 @@ class ModelFolderTest {
         Files.writeString(line.resolve("model.tnces"), "import \"part.tnces\" " + DEAD);
         CommandRun.of("check", line, "--data", folder.resolve("data")).expect(1);
     }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rulesAreALibraryHoweverAModelImportsThem(boolean inCycle) throws IOException {
+        Path line = Files.createDirectory(folder.resolve("line"));
+        Files.createSymbolicLink(
+                line.resolve("link.tnces"), Files.writeString(line.resolve("rules.tnces"), "property p : AG m.p"));
+        Files.writeString(
+                line.resolve("part.tnces"),
+                inCycle ? "import \"model.tnces\" import \"rules.tnces\"" : "import \"link.tnces\"");
+        Files.writeString(line.resolve("model.tnces"), "import \"part.tnces\" " + DEAD);
+
+        CommandRun.of("check", line, "--data", folder.resolve("data")).expect(1);
+    }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -167,6 +168,26 @@ class OutputsSpareFilesTest {
         }
 
         assertRefused("export @main.tnces --format parquet -o @g");
+    }
+
+    @Test
+    void aRewrittenTraceKeepsItsPermissions() throws IOException {
+        run("check @main.tnces --traces @t").expect(1);
+        Path trace = Files.setPosixFilePermissions(
+                Folders.list(folder.resolve("t")).getFirst(), PosixFilePermissions.fromString("rwx------"));
+
+        run("check @main.tnces --traces @t").expect(1);
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(trace)))
+                .isEqualTo("rwx------");
+    }
+
+    @Test
+    void anExportReplacesEmptyFiles() throws IOException {
+        write("g/manifest.json", "");
+        write("g/steps.parquet", "");
+
+        run("export @main.tnces --format parquet -o @g").expect(0);
     }
 
     private void assertRefused(String line) throws IOException {

@@ -9,12 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
+import org.reachline.check.Undecided;
 import org.reachline.model.language.text.Allowance;
 
 /**
  * What a check says of the states that a graph is to mark, by the indexes of their configurations.
  *
- * @param failedProperties the built-in properties that fail in each, and are not waived there
+ * @param failedProperties the built-in properties that fail or are undecided in each, and are not waived there
  * @param plannedEnds those whose deadlocks are no findings
  */
 public record Marks(ImmutableSetMultimap<Integer, Allowance> failedProperties, Set<Integer> plannedEnds) {
@@ -29,13 +30,19 @@ public record Marks(ImmutableSetMultimap<Integer, Allowance> failedProperties, S
             }
             indexes.put(configuration.name(), indexes.size());
         }
-        return new Marks(
-                result.propertyFailures()
-                        .filter(failure -> failure.counterexample() != null
-                                && !failure.counterexample().concernsClaim())
-                        .collect(ImmutableSetMultimap.toImmutableSetMultimap(
-                                failure -> requireNonNull(indexes.get(failure.configuration())),
-                                failure -> Allowance.named(failure.name()).orElseThrow())),
-                plannedEnds);
+        ImmutableSetMultimap.Builder<Integer, Allowance> sought = ImmutableSetMultimap.builder();
+        result.propertyFailures()
+                .filter(failure -> failure.counterexample() != null
+                        && !failure.counterexample().concernsClaim())
+                .forEach(failure -> sought.put(
+                        requireNonNull(indexes.get(failure.configuration())),
+                        Allowance.named(failure.name()).orElseThrow()));
+        for (Undecided open : result.undecided()) {
+            Integer index = indexes.get(open.configuration());
+            if (index != null) {
+                Allowance.named(open.name()).ifPresent(property -> sought.put(index, property));
+            }
+        }
+        return new Marks(sought.build(), plannedEnds);
     }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -29,8 +30,8 @@ import org.reachline.model.language.diagnostic.ModelException;
 public final class ModelFiles {
     private record Candidate(Path file, boolean inFolder) {}
 
-    private record Inspection(boolean library, List<Path> imports) {
-        static final Inspection NONE = new Inspection(false, List.of());
+    private record Inspection(boolean library, boolean lacksConfiguration, List<Path> imports) {
+        static final Inspection NONE = new Inspection(false, false, List.of());
     }
 
     private ModelFiles() {}
@@ -68,14 +69,28 @@ public final class ModelFiles {
         }
         List<Path> models = new ArrayList<>();
         List<Path> leftOut = new ArrayList<>();
+        Set<Path> fragments = new LinkedHashSet<>();
+        Set<Path> read = new HashSet<>();
         for (int index = 0; index < candidates.size(); index++) {
             Path file = candidates.get(index).file();
             if (inspections.get(index).library() || (covered.contains(absolute(file)) && !isModel(file, constants))) {
                 leftOut.add(file);
             } else {
                 models.add(file);
+                if (inspections.get(index).lacksConfiguration()) {
+                    fragments.add(file);
+                } else {
+                    read.addAll(inspections.get(index).imports());
+                }
             }
         }
+        // A file without a configuration is checked with any model that imports it, by whatever path.
+        Set<Path> reallyRead = fragments.isEmpty()
+                ? Set.of()
+                : read.stream().map(ModelFiles::real).collect(Collectors.toSet());
+        fragments.removeIf(file -> !reallyRead.contains(real(file)));
+        models.removeAll(fragments);
+        leftOut.addAll(fragments);
         checkArgument(!models.isEmpty(), "there is no model, only library files: %s", some(leftOut));
         note(err, leftOut, "library file");
         return models;
@@ -103,9 +118,10 @@ public final class ModelFiles {
             sources.files().keySet().stream()
                     .filter(name -> !name.equals(sources.main()))
                     .forEach(name -> imports.add(absolute(Path.of(name))));
-            return new Inspection(candidate.inFolder() && ModelReader.isLibrary(sources), imports);
+            boolean lacksConfiguration = candidate.inFolder() && ModelReader.lacksConfiguration(sources);
+            return new Inspection(lacksConfiguration && ModelReader.isLibrary(sources), lacksConfiguration, imports);
         } catch (ModelException _) {
-            return new Inspection(false, imports);
+            return new Inspection(false, false, imports);
         }
     }
 
@@ -122,6 +138,14 @@ public final class ModelFiles {
             return true;
         } catch (ModelException _) {
             return false;
+        }
+    }
+
+    private static Path real(Path file) {
+        try {
+            return file.toRealPath();
+        } catch (IOException _) {
+            return file;
         }
     }
 

@@ -11,11 +11,12 @@ import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.reachline.platform.store.DurableFiles;
 
 /**
  * Writes the file of one counterexample, and marks it as its model's, since the paths of two models can give the same name.
@@ -38,18 +39,27 @@ final class TraceFile {
 
     /** Returns false if the name is taken by anything but a counterexample of this model, or one without a mark. */
     boolean tryToWrite(String json) throws IOException {
+        boolean replaces = Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && isReplaceable();
+        Path written = replaces ? PartialFiles.newName(file) : file;
         try {
-            if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) && isReplaceable()) {
-                Files.delete(file);
+            try (OutputStream content = Files.newOutputStream(written, StandardOpenOption.CREATE_NEW)) {
+                String ending = setAttribute(written) ? "\n" : blanks() + "\n";
+                if (replaces
+                        && file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+                    DurableFiles.copyAccess(file, written);
+                }
+                content.write((json + ending).getBytes(UTF_8));
             }
-        } catch (NoSuchFileException _) {
-            // Another command is replacing it too.
-        }
-        try (OutputStream content = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-            content.write((json + (setAttribute() ? "" : blanks()) + "\n").getBytes(UTF_8));
+            if (replaces) {
+                Files.move(written, file, StandardCopyOption.ATOMIC_MOVE, StandardCopyOption.REPLACE_EXISTING);
+            }
             return true;
         } catch (FileAlreadyExistsException _) {
             return false;
+        } finally {
+            if (replaces) {
+                Files.deleteIfExists(written);
+            }
         }
     }
 
@@ -78,9 +88,9 @@ final class TraceFile {
         }
     }
 
-    private boolean setAttribute() {
+    private boolean setAttribute(Path written) {
         try {
-            Files.setAttribute(file, "user:" + MODEL_ATTRIBUTE, mark.asBytes());
+            Files.setAttribute(written, "user:" + MODEL_ATTRIBUTE, mark.asBytes());
             return true;
         } catch (IOException | UnsupportedOperationException _) {
             return false;

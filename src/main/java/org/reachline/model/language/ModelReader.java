@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -84,13 +85,23 @@ public final class ModelReader {
 
     /** Whether the files parse and declare something, but neither have nor need a configuration: they are there to be imported. */
     public static boolean isLibrary(Sources sources) {
+        return declaresOnlyOtherThan(ModelReader::concernsConfiguration, sources);
+    }
+
+    /** Whether the files parse and declare something, but no configuration. */
+    public static boolean lacksConfiguration(Sources sources) {
+        return declaresOnlyOtherThan(Declaration.Configuration.class::isInstance, sources);
+    }
+
+    /** The test accepts at least all configurations. */
+    private static boolean declaresOnlyOtherThan(Predicate<Declaration> unwanted, Sources sources) {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
         if (main.isXml() || surelyConfigures(main)) {
             return false;
         }
         List<Declaration> declarations = declarations(files, main, Map.of());
-        return !declarations.isEmpty() && declarations.stream().noneMatch(ModelReader::concernsConfiguration);
+        return !declarations.isEmpty() && declarations.stream().noneMatch(unwanted);
     }
 
     private static boolean concernsConfiguration(Declaration declaration) {

@@ -29,6 +29,9 @@ class WarmUpTest {
         Exercise night = all.get(1);
         Exercise revision =
                 new Exercise(folder -> night.models().writeTo(folder).subList(0, 1), night.options(), AMPLE);
+        Files.write(
+                Files.createDirectory(data.resolve("warm-up-of-a-crash")).resolve("reachline-scratch.lock"),
+                new byte[1]);
         Path foreign = Files.createDirectories(data.resolve("warm-up/models/of-the-user"));
 
         assertThat(practise(() -> true, line, revision, SMALL)).isEqualTo(3);

@@ -27,7 +27,7 @@ final class ExportOwnership {
     /** Throws {@link IllegalArgumentException} if an export would replace or delete something that none has written. */
     static void require(ExportFolder folder) throws IOException {
         Path manifest = folder.path().resolve(ExportFolder.MANIFEST);
-        require(manifest, _ -> folder.manifest().isPresent() || !Files.exists(manifest));
+        require(manifest, _ -> folder.manifest().isPresent() || Files.size(manifest) == 0);
         requireUnfinished(folder);
         Set<Path> listed = new HashSet<>();
         Stream.concat(
@@ -45,7 +45,9 @@ final class ExportOwnership {
             require(
                     table,
                     file -> (file.equals(steps) || folder.firstIdOf(file).isPresent())
-                            && (listed.contains(file) || ExportFooter.of(file).isPresent()));
+                            && (listed.contains(file)
+                                    || Files.size(file) == 0
+                                    || ExportFooter.of(file).isPresent()));
         }
     }
 

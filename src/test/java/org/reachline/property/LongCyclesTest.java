@@ -84,7 +84,7 @@ final class LongCyclesTest {
 
     @Test
     void aComposedBatchTakesNoSearchThroughAllItsTimeForEachPiece() {
-        assertThat(pollsToCompose(600)).isLessThan(20 * pollsToCompose(150));
+        assertThat(pollsToCompose(600)).isLessThan(10 * pollsToCompose(150));
     }
 
     private static long pollsToCompose(int batch) {

@@ -129,7 +129,7 @@ public final class ClusterRunner implements TaskRunner {
             }
             case TaskEnding.NoVerdict none -> throw none.toException();
             case TaskEnding.Overlapped(Packed task) -> throw new RunRequest.Overlap(task.unpack());
-            case TaskEnding.Interrupted(String message) -> throw gaveUp(message);
+            case TaskEnding.Interrupted(String message, var _) -> throw gaveUp(message);
             case TaskEnding.Crashed(String message) -> throw gaveUp(message);
         };
     }

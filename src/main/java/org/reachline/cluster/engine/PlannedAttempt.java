@@ -154,7 +154,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
     private TaskEnding failed(Throwable failure) {
         return switch (Failures.cause(failure)) {
             case InterruptedAttemptException interrupted ->
-                new TaskEnding.Interrupted(String.valueOf(interrupted.getMessage()));
+                new TaskEnding.Interrupted(String.valueOf(interrupted.getMessage()), interrupted.ofFile());
             case NoVerdictException none -> TaskEnding.NoVerdict.of(none, local ? Packed::holding : Packed::ofValue);
             case Throwable other -> new TaskEnding.Crashed(Failures.describe(other));
         };

@@ -10,8 +10,10 @@ public final class FailureBudget {
     public enum Failure {
         /** Whether the work ends its nodes is judged from the pattern of their losses, not from their number. */
         NODE_LOST(0),
-        /** A link or a file broke, and other nodes may do better. */
-        INTERRUPTED(1),
+        /** A link broke, or a node stopped answering. That is never the work's fault, and on one node it needs no link. */
+        INTERRUPTED(0),
+        /** A file broke, and other nodes may do better. */
+        FILE_BROKEN(1),
         DISK_FULL(10),
         /** The node at fault is left out from now on, so this cannot repeat for ever. */
         DISK_TOO_SMALL(0),
@@ -33,7 +35,12 @@ public final class FailureBudget {
 
         /** Returns its cause in the metrics. */
         public String label() {
-            return (this == DISK_TOO_SMALL ? DISK_FULL : this).name().toLowerCase(Locale.ROOT);
+            Failure shown = switch (this) {
+                case DISK_TOO_SMALL -> DISK_FULL;
+                case FILE_BROKEN -> INTERRUPTED;
+                default -> this;
+            };
+            return shown.name().toLowerCase(Locale.ROOT);
         }
     }
 
@@ -43,11 +50,6 @@ public final class FailureBudget {
     public boolean spend(Failure failure) {
         spent += failure.cost;
         return spent < ALLOWANCE;
-    }
-
-    /** Takes back a failure that has turned out to be no fault of the work. */
-    public void refund(Failure failure) {
-        spent = Math.max(0, spent - failure.cost);
     }
 
     /** Forgets all failures, since the work has got further. */

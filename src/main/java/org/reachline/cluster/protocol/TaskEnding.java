@@ -74,8 +74,12 @@ public sealed interface TaskEnding {
         }
     }
 
-    /** Another attempt may succeed. */
-    record Interrupted(String message) implements TaskEnding {}
+    /** Another attempt may succeed. The cause is a file that the task needs, or else a node or link. */
+    record Interrupted(String message, boolean ofFile) implements TaskEnding {
+        public Interrupted(String message) {
+            this(message, false);
+        }
+    }
 
     /** An error that should not happen did. */
     record Crashed(String message) implements TaskEnding {}

@@ -189,7 +189,12 @@ final class Attempts {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
-            case TaskEnding.Interrupted(String cause) -> broke(attempt, cause, ending);
+            case TaskEnding.Interrupted(String cause, boolean ofFile) ->
+                broke(
+                        attempt,
+                        ofFile ? FailureBudget.Failure.FILE_BROKEN : FailureBudget.Failure.INTERRUPTED,
+                        cause,
+                        ending);
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
             case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
@@ -203,7 +208,7 @@ final class Attempts {
                         }
                     }
                     case DISK_FULL -> ranOutOfDisk(attempt, cause, ending);
-                    case CANCELLED -> broke(attempt, cause, ending);
+                    case CANCELLED -> broke(attempt, FailureBudget.Failure.INTERRUPTED, cause, ending);
                     default -> finish(attempt, ending);
                 }
             }
@@ -329,14 +334,10 @@ final class Attempts {
         }
     }
 
-    private void broke(Attempt attempt, String cause, TaskEnding ending) {
+    private void broke(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         long nowMillis = environment.nowMillis();
         attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
-        fail(
-                attempt,
-                fleet.local ? FailureBudget.Failure.INTERRUPTED_LOCALLY : FailureBudget.Failure.INTERRUPTED,
-                cause,
-                ending);
+        fail(attempt, fleet.local ? FailureBudget.Failure.INTERRUPTED_LOCALLY : kind, cause, ending);
     }
 
     /** The next attempts do without the member that has least room, if another node has twice as much. */

@@ -12,18 +12,23 @@ import java.util.Set;
 /**
  * The nodes that were lost under one piece of work, a run or a job's driver, since it last made progress. They may have
  * crashed, or the work may have ended them. So work under suspicion is first kept from the catalog's majority, then
- * made to pause, and given up only if the losses follow it and nothing else.
+ * made to pause, and given up only if its nodes keep breaking down, and no others do.
  *
- * <p>Only nodes that are known to have broken down can make it wait without a limit. Any pattern of other losses can come
+ * <p>Only nodes that are known to have broken down can end it, or make it wait without a limit. Any pattern of other losses can come
  * from ordinary faults.
  */
 final class CrashAttribution {
-    static final int MOST_LOSSES = 30;
+    static final int MOST_BREAKDOWNS = 30;
 
     private static final int LOSSES_TO_SUSPECT = 2;
     private static final int LOSSES_TO_PAUSE = 3;
     private static final long FIRST_PAUSE_MILLIS = 1_000;
-    private static final long LONGEST_PAUSE_MILLIS = 60_000;
+
+    /** The pause doubles up to this, and stays so until the losses are so many that the work has most likely caused them. */
+    private static final long USUAL_PAUSE_MILLIS = 60_000;
+
+    private static final int LOSSES_TO_PAUSE_LONGER = 30;
+    private static final long LONGEST_PAUSE_MILLIS = 1_800_000;
 
     /** Nodes of one machine that are lost this soon after each other are lost to one event. */
     private static final long ONE_EVENT_MILLIS = 30_000;
@@ -124,7 +129,7 @@ final class CrashAttribution {
     }
 
     boolean exhausted() {
-        return losses.size() >= MOST_LOSSES;
+        return losses.stream().filter(NodeLoss::failed).count() >= MOST_BREAKDOWNS;
     }
 
     /** Returns the nodes on which the work may start now. With none, it waits. */
@@ -206,8 +211,12 @@ final class CrashAttribution {
     }
 
     private long pauseMillis() {
-        int doublings = Math.min(MOST_LOSSES, losses.size() - LOSSES_TO_PAUSE);
-        return Math.min(LONGEST_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << doublings);
+        int doublings = Math.min(LOSSES_TO_PAUSE_LONGER, losses.size() - LOSSES_TO_PAUSE);
+        long mostMillis = Math.clamp(
+                USUAL_PAUSE_MILLIS * (losses.size() - LOSSES_TO_PAUSE_LONGER),
+                USUAL_PAUSE_MILLIS,
+                LONGEST_PAUSE_MILLIS);
+        return Math.min(mostMillis, FIRST_PAUSE_MILLIS << doublings);
     }
 
     private static boolean oneEvent(NodeLoss first, NodeLoss next) {

@@ -321,7 +321,8 @@ final class Drivers {
                 ledger.abandon(
                         job.entry,
                         Status.FAILED,
-                        "gave up after " + CrashAttribution.MOST_LOSSES + " nodes were lost while they ran this job");
+                        "gave up after " + CrashAttribution.MOST_BREAKDOWNS
+                                + " nodes broke down while they ran this job");
             } else if (job.suspicion.confined()) {
                 LOG.warn("Job {} may be what ends its nodes, and is kept from the catalog's members", job.id());
             }

@@ -40,7 +40,6 @@ final class RetryPolicy {
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
     void memberLost(long nowMillis) {
-        budget.refund(FailureBudget.Failure.INTERRUPTED);
         if (pausing(nowMillis)) {
             sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
             narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;

@@ -37,16 +37,17 @@ public sealed interface SearchMessage {
     record Failure(
             NoVerdictException.@Nullable Reason reason,
             boolean defect,
+            boolean ofFile,
             String message,
             int sender,
             List<Sighting> sightings)
             implements SearchMessage {
         public static Failure interrupted(String message) {
-            return new Failure(null, false, message, SearchParty.COORDINATOR, List.of());
+            return new Failure(null, false, false, message, SearchParty.COORDINATOR, List.of());
         }
 
         public static Failure noVerdict(NoVerdictException.Reason reason, String message) {
-            return new Failure(reason, false, message, SearchParty.COORDINATOR, List.of());
+            return new Failure(reason, false, false, message, SearchParty.COORDINATOR, List.of());
         }
 
         public static Failure of(Throwable cause) {
@@ -59,20 +60,28 @@ public sealed interface SearchMessage {
                 case ArithmeticException overflow
                 when String.valueOf(overflow.getMessage()).contains("long overflow") ->
                     noVerdict(NoVerdictException.Reason.STATE_LIMIT, "more states or edges than a search can count");
-                case InterruptedAttemptException known -> interrupted(String.valueOf(known.getMessage()));
-                default -> new Failure(null, true, "internal error: " + cause, SearchParty.COORDINATOR, List.of());
+                case InterruptedAttemptException known ->
+                    new Failure(
+                            null,
+                            false,
+                            known.ofFile(),
+                            String.valueOf(known.getMessage()),
+                            SearchParty.COORDINATOR,
+                            List.of());
+                default ->
+                    new Failure(null, true, false, "internal error: " + cause, SearchParty.COORDINATOR, List.of());
             };
         }
 
         public Failure from(int worker, List<Sighting> unreported) {
-            return new Failure(reason, defect, message, worker, unreported);
+            return new Failure(reason, defect, ofFile, message, worker, unreported);
         }
 
         public RuntimeException toException() {
             if (reason != null) {
                 return new NoVerdictException(reason, message);
             }
-            return defect ? new IllegalStateException(message) : new InterruptedAttemptException(message);
+            return defect ? new IllegalStateException(message) : new InterruptedAttemptException(message, ofFile);
         }
     }
 

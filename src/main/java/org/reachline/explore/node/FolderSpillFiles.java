@@ -27,7 +27,7 @@ record FolderSpillFiles(RunFolders folders, String run, String prefix) implement
         try {
             return folders.read(run, prefix + number)
                     .orElseThrow(() -> new InterruptedAttemptException(
-                            "a file of states in " + folders.folderOf(run) + " is damaged or lost"));
+                            "a file of states in " + folders.folderOf(run) + " is damaged or lost", true));
         } catch (UncheckedIOException e) {
             throw failure("read", e);
         }
@@ -36,7 +36,7 @@ record FolderSpillFiles(RunFolders folders, String run, String prefix) implement
     /** Another attempt may find the disk well again, or be on another node. */
     private InterruptedAttemptException failure(String verb, UncheckedIOException cause) {
         return new InterruptedAttemptException(
-                "a file of states in " + folders.folderOf(run) + " cannot be " + verb + ": " + cause.getCause());
+                "a file of states in " + folders.folderOf(run) + " cannot be " + verb + ": " + cause.getCause(), true);
     }
 
     @Override

@@ -181,7 +181,9 @@ class CrashingNodesTest {
         for (int second = 0; second < 3_600 && !client.done(); second++) {
             cluster.time.pass(1_000);
             if (cluster.attempts.getLast().running()) {
-                coordinator(cluster).restart();
+                SimulatedNode node = coordinator(cluster);
+                node.breakDown();
+                node.restart();
             }
         }
 
@@ -193,7 +195,6 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "crashes that follow a task count against it", failsWith = "Interrupted[message=node")
     void aTaskOutlastsAnyNumberOfCrashesWithoutProgress() {
         Simulation cluster = Simulation.settled(5);
         SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
@@ -204,7 +205,6 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "60 broken attempts use up its allowance", failsWith = "a link broke")
     void aTaskOutlastsAnyNumberOfBrokenAttemptsWithoutProgress() {
         Simulation cluster = Simulation.settled(3);
         SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
@@ -215,6 +215,28 @@ class CrashingNodesTest {
         cluster.finish(HOUR_MILLIS);
 
         assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aTaskThatEndsItsNodesWithoutASignIsTriedEverMoreRarely() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 7_200, SimulatedNode::restart);
+
+        assertThat(cluster.attempts).hasSizeBetween(31, 50);
+    }
+
+    @Test
+    void aTaskWhoseFilesBreakOnEveryNodeIsGivenUp() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        for (int breaks = 0; breaks < 70; breaks++) {
+            cluster.time.pass(10_000);
+            cluster.attempts.getLast().ending().complete(new TaskEnding.Interrupted("a file is damaged", true));
+        }
+
+        assertThat(client.result().status()).isEqualTo(Status.FAILED);
+        assertThat(cluster.attempts).hasSize(60);
     }
 
     private static long membersLost(int nodes, Consumer<SimulatedNode> ending) {

@@ -7,4 +7,5 @@
   by a minute each time, to 30 minutes. An interruption now says whether a file caused it. Only those count: a task can do without links, but not without its files.
 - **Tests.** In `CrashingNodesTest`: `aTaskOutlastsAnyNumberOfCrashesWithoutProgress` and `aTaskOutlastsAnyNumberOfBrokenAttemptsWithoutProgress` were expected failures.
   Two new ones hold the other side. `aTaskThatEndsEveryNodeThatReturnsIsGivenUp` demanded the bug, since it only restarted nodes. They now break down, and its assertions are the same.
+  `LackOfMemoryTest` demanded that a spread task which fits no single node ends while its links are broken. It must now wait, and end once it has had its nodes.
 - **Cost.** Two messages have one more field. Work that ends its nodes without a sign cannot be told from faults, so only a time limit or a cancellation ends it.

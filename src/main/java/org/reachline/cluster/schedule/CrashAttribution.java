@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ final class CrashAttribution {
 
     private static final int LOSSES_TO_SUSPECT = 2;
     private static final int LOSSES_TO_PAUSE = 3;
+    private static final int LOSSES_TO_TRY_OTHERS = 3;
     private static final long FIRST_PAUSE_MILLIS = 1_000;
 
     /** The pause doubles up to this, and stays so until the losses are so many that the work has most likely caused them. */
@@ -44,16 +47,22 @@ final class CrashAttribution {
 
     private final List<NodeLoss> losses = new ArrayList<>();
 
+    /** The same with the excused ones, which speak against their nodes though not against the work. */
+    private final ListMultimap<String, NodeLoss> setbacksByOrigin = ArrayListMultimap.create();
+
     /** The nodes that were told to stop under it, which is never its doing. */
     private final Set<String> stoppedNodes = new HashSet<>();
 
-    /** The origins that are more likely at fault than the work, and until when it does without them. */
-    private final Map<String, Long> shunnedUntilMillis = new HashMap<>();
+    /** The origins that are more likely at fault than the work, and when it does without them. */
+    private final Map<String, Shunning> shunned = new HashMap<>();
 
     private long shunsAnyUntilMillis = Long.MIN_VALUE;
     private long lostAtMillis;
     private long oldestLostMillis;
     private boolean lostAlone;
+    private boolean anyTriedInVain;
+
+    private record Shunning(long sinceMillis, long untilMillis) {}
 
     /** Records the loss of a node on which the work had run for so long, and on no other if {@code alone}. */
     void blame(NodeLoss loss, long ageMillis, boolean alone) {
@@ -64,6 +73,8 @@ final class CrashAttribution {
             }
         } else if (loss.failed() || losses.isEmpty() || !oneEvent(losses.getLast(), loss)) {
             losses.add(loss);
+            setbacksByOrigin.put(loss.origin(), loss);
+            anyTriedInVain |= setbacksByOrigin.get(loss.origin()).size() >= LOSSES_TO_TRY_OTHERS;
             lostAlone = alone;
             lostAtMillis = loss.atMillis();
             if (losses.size() >= LOSSES_TO_SUSPECT && (!confined() || lastOriginAloneFlaps())) {
@@ -96,6 +107,8 @@ final class CrashAttribution {
 
     void progressed() {
         losses.clear();
+        setbacksByOrigin.clear();
+        anyTriedInVain = false;
         stoppedNodes.clear();
     }
 
@@ -119,7 +132,7 @@ final class CrashAttribution {
 
     /** Whether it is kept from any nodes that it could otherwise have. */
     boolean narrowed(long nowMillis) {
-        return nowMillis < shunsAnyUntilMillis || confined();
+        return nowMillis < shunsAnyUntilMillis || anyTriedInVain || confined();
     }
 
     /** Whether two nodes have broken down under it, or one that worked for no other job. It then risks no majority. */
@@ -154,11 +167,36 @@ final class CrashAttribution {
             return usable;
         }
         int cores = Math.max(1, leastCores);
-        List<WorkerHost> steady = usable.stream()
-                .filter(host -> !shuns(fleet.originOf(host), nowMillis))
-                .toList();
+        List<WorkerHost> steady =
+                usable.stream().filter(host -> !shuns(host, fleet, nowMillis)).toList();
         List<WorkerHost> hosts = WorkerHost.coresOf(steady) < cores ? usable : steady;
-        return confined() ? sparingMembers(hosts, cores, endedANode() ? 0 : spread, fleet, nowMillis) : hosts;
+        if (endedANode()) {
+            return sparingMembers(hosts, cores, 0, fleet, nowMillis);
+        }
+        List<WorkerHost> promising = notTriedInVain(hosts, cores, fleet);
+        return confined() ? sparingMembers(promising, cores, spread, fleet, nowMillis) : promising;
+    }
+
+    /**
+     * Leaves out the nodes that keep being lost, if the others are enough: only a try elsewhere tells them from work that ends its nodes.
+     * For confined work a member stands in once, while the catalog can spare it. The leader never does, since what is known of the work would be lost with it.
+     */
+    private List<WorkerHost> notTriedInVain(List<WorkerHost> hosts, int cores, Fleet fleet) {
+        if (hosts.stream().allMatch(host -> lossesOf(host, fleet) < LOSSES_TO_TRY_OTHERS)) {
+            return hosts;
+        }
+        boolean confined = confined();
+        List<WorkerHost> others = hosts.stream()
+                .filter(host -> host.catalogMember && confined
+                        ? lossesOf(host, fleet) == 0 && !fleet.leads(host) && fleet.catalogOutlivesALoss()
+                        : lossesOf(host, fleet) < LOSSES_TO_TRY_OTHERS)
+                .toList();
+        return WorkerHost.coresOf(others) < cores ? hosts : others;
+    }
+
+    /** Counts the losses of a node's origin, but not those that it has outlived. */
+    private long lossesOf(WorkerHost host, Fleet fleet) {
+        return setbacksByOrigin.get(fleet.originOf(host)).stream().filter(loss -> loss.atMillis() <= host.joinedMillis).count();
     }
 
     private List<WorkerHost> sparingMembers(List<WorkerHost> hosts, int cores, int nodes, Fleet fleet, long nowMillis) {
@@ -192,11 +230,23 @@ final class CrashAttribution {
 
     private void shun(NodeLoss loss) {
         shunsAnyUntilMillis = loss.atMillis() + SHUNNING_MILLIS;
-        shunnedUntilMillis.put(loss.origin(), shunsAnyUntilMillis);
+        shunned.merge(
+                loss.origin(),
+                new Shunning(loss.atMillis(), shunsAnyUntilMillis),
+                (former, next) -> next.sinceMillis() < former.untilMillis()
+                        ? new Shunning(former.sinceMillis(), next.untilMillis())
+                        : next);
     }
 
     boolean shuns(String origin, long nowMillis) {
-        return nowMillis < shunnedUntilMillis.getOrDefault(origin, Long.MIN_VALUE);
+        Shunning shunning = shunned.get(origin);
+        return shunning != null && nowMillis < shunning.untilMillis();
+    }
+
+    /** A node that has stayed up while others of its machine were lost does not share their fault. */
+    boolean shuns(WorkerHost host, Fleet fleet, long nowMillis) {
+        Shunning shunning = shunned.get(fleet.originOf(host));
+        return shunning != null && nowMillis < shunning.untilMillis() && host.joinedMillis >= shunning.sinceMillis();
     }
 
     private boolean endedANode() {

@@ -174,17 +174,18 @@ final class Run {
         return Math.min(spread(), roomyAmong(fleet.withDisk()).size());
     }
 
-    /** Tells the origins that its spread does without, however large their nodes are: the shunned, if the others are enough. */
-    Predicate<String> passedOver(Fleet fleet, long nowMillis) {
-        Predicate<String> shunned = origin -> suspicion.shuns(origin, nowMillis);
-        boolean doesWithout = !diskFailedIt
+    /** Tells the nodes that its spread does without, however large they are. */
+    Predicate<WorkerHost> passedOver(Fleet fleet, long nowMillis) {
+        return doesWithoutShunned(fleet, nowMillis) ? host -> suspicion.shuns(host, fleet, nowMillis) : _ -> false;
+    }
+
+    private boolean doesWithoutShunned(Fleet fleet, long nowMillis) {
+        return !diskFailedIt
                 && suspicion.narrowed(nowMillis)
                 && roomyAmong(fleet.withDisk()).stream()
-                                .map(fleet::originOf)
-                                .filter(shunned.negate())
+                                .filter(host -> !suspicion.shuns(host, fleet, nowMillis))
                                 .count()
                         >= spread();
-        return doesWithout ? shunned : _ -> false;
     }
 
     /**
@@ -192,9 +193,8 @@ final class Run {
      * counts. It is 0 for a run that is not spread, or whose links keep breaking.
      */
     private long bestNodeBytes(Fleet fleet, long nowMillis) {
-        Predicate<String> passedOver = passedOver(fleet, nowMillis);
         return roomyAmong(fleet.withDisk()).stream()
-                .filter(host -> !passedOver.test(fleet.originOf(host)))
+                .filter(passedOver(fleet, nowMillis).negate())
                 .map(WorkerHost::memoryBytes)
                 .sorted(Comparator.reverseOrder())
                 .limit(retries.keepsBreaking() ? 0 : spread())
@@ -227,7 +227,7 @@ final class Run {
                 && !retries.keepsBreaking()
                 && fleet.awaitsNodeLargerThan(
                         (long) ((double) bestNodeBytes(fleet, nowMillis) / LIKE_SIZE),
-                        passedOver(fleet, nowMillis),
+                        origin -> suspicion.shuns(origin, nowMillis) && doesWithoutShunned(fleet, nowMillis),
                         nowMillis);
     }
 

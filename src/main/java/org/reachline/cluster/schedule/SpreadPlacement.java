@@ -117,8 +117,7 @@ final class SpreadPlacement {
         if (needsAll) {
             nodes = run.fullSpread(fleet);
             responsive.retainAll(Set.copyOf(fleet.withDisk()));
-            Predicate<String> passedOver = run.passedOver(fleet, nowMillis);
-            responsive.removeIf(tooSmall.or(host -> passedOver.test(fleet.originOf(host))));
+            responsive.removeIf(tooSmall.or(run.passedOver(fleet, nowMillis)));
         }
         if (run.suspicion.narrowed(nowMillis)) {
             List<WorkerHost> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);

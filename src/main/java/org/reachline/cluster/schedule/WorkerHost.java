@@ -30,6 +30,8 @@ final class WorkerHost {
     private final Consumer<LeaderOrder> orders;
     private final LongSupplier undeliveredBytes;
 
+    final long joinedMillis;
+
     /** The attempts that it has a part in, and the threads of each. */
     final Map<Attempt, Integer> attempts = new LinkedHashMap<>();
 
@@ -58,7 +60,8 @@ final class WorkerHost {
     /** What its process has said of its end. */
     Optional<Packet.Farewell> farewell = Optional.empty();
 
-    WorkerHost(Report.Hello hello, Consumer<LeaderOrder> orders, LongSupplier undeliveredBytes) {
+    WorkerHost(Report.Hello hello, Consumer<LeaderOrder> orders, LongSupplier undeliveredBytes, long joinedMillis) {
+        this.joinedMillis = joinedMillis;
         this.undeliveredBytes = undeliveredBytes;
         this.hello = hello;
         this.orders = orders;

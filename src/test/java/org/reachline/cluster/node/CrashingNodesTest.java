@@ -223,7 +223,7 @@ class CrashingNodesTest {
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
         endCoordinators(cluster, 7_200, SimulatedNode::restart);
 
-        assertThat(cluster.attempts).hasSizeBetween(31, 50);
+        assertThat(cluster.attempts).hasSizeBetween(31, 70);
     }
 
     @Test

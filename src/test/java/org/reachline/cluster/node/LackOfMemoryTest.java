@@ -116,7 +116,7 @@ class LackOfMemoryTest {
     }
 
     @Test
-    void aSpreadTaskWhoseLinksNeverWorkGoesToDiskOnOneNodeAndEnds() {
+    void aSpreadTaskWhoseLinksKeepBreakingGoesToDiskOnOneNodeAndEndsOnceItHasHadAllNodes() {
         Simulation cluster = Simulation.settled(2);
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(filling(cluster, 20)));
         for (int look = 0; look < 20_000 && !client.done(); look++) {
@@ -127,10 +127,12 @@ class LackOfMemoryTest {
             }
         }
 
-        assertThat(client.done()).isTrue();
         assertThat(cluster.attempts)
                 .anyMatch(attempt ->
                         attempt.spec.maySpill() && attempt.spec.members().size() == 1);
+        assertThat(client.done()).as("failed by its links").isFalse();
+        assertThat(cluster.time.runUntil(client::done, 300_000)).isTrue();
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(2);
     }
 
     @Test
@@ -290,9 +292,6 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a whole machine is shunned, which leaves too few steady nodes",
-            failsWith = "attempts that may go to disk")
     void aSpreadTaskGoesToDiskOnTheMachineOfALargerNodeThatKeepsCrashing() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(new Peer("steady", "host", 5, "own-machine"), 1);

@@ -12,7 +12,6 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** Shutdowns, restarts and bad nodes hold up no job, and what is held for a reason keeps its limits and gets its nodes back. */
 class OrdinaryFaultsTest {
@@ -104,7 +103,6 @@ class OrdinaryFaultsTest {
     }
 
     @Test
-    @KnownIssue(because = "it looks like work that ends its nodes", failsWith = "the job ends")
     void aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn() {
         Simulation cluster = Simulation.settled(3);
         List<SimulatedNode> flapping = IntStream.range(3, 5)

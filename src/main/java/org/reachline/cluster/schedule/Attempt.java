@@ -159,6 +159,14 @@ final class Attempt {
         }
     }
 
+    /** Under an earlier leader it may have left any node, so its coordinator hears of all losses, past and to come. */
+    void inheritLeavers(Fleet fleet) {
+        if (!run.composes()) {
+            visited.addAll(fleet.all());
+            fleet.missingNodes().forEach(node -> coordinator.send(new LeaderOrder.LeaverLost(number, node)));
+        }
+    }
+
     /** Tells its coordinator of the loss of a node that is not in its group, if it ever was. */
     void loseLeaver(WorkerHost host) {
         if (visited.remove(host)) {

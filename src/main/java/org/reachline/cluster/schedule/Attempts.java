@@ -168,6 +168,7 @@ final class Attempts {
         run.entitlement = Entitlement.DUE;
         Attempt attempt = seat(run, spec.number(), payer, seats, false);
         attempt.unheard = true;
+        attempt.inheritLeavers(fleet);
         attempt.checkpointMillis = -1;
         return true;
     }

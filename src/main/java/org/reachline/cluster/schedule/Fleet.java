@@ -60,7 +60,7 @@ final class Fleet {
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
 
-    private record Missing(String origin, long memoryBytes, long untilMillis) {}
+    private record Missing(Peer peer, long memoryBytes, long untilMillis) {}
 
     Fleet(Peer leader, boolean local) {
         this.leader = leader;
@@ -89,7 +89,7 @@ final class Fleet {
         Stream.concat(former.up().stream(), justLost.stream())
                 .filter(node -> !hosts.containsKey(node.name()))
                 .forEach(node -> missing.put(
-                        node.name(), new Missing(originOf(node), Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
+                        node.name(), new Missing(node, Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
     }
 
     /** Tells whether nodes are missing that may still come back. */
@@ -100,8 +100,13 @@ final class Fleet {
     /** Tells whether a node with more than this memory is missing, and may still come back. Some origins do not count. */
     boolean awaitsNodeLargerThan(long memoryBytes, Predicate<String> ignored, long nowMillis) {
         return missing.values().stream()
-                .filter(node -> !ignored.test(node.origin()))
+                .filter(node -> !ignored.test(originOf(node.peer())))
                 .anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
+    }
+
+    /** Returns the nodes that have lately been lost, also under an earlier leader. */
+    List<Peer> missingNodes() {
+        return missing.values().stream().map(Missing::peer).toList();
     }
 
     boolean lacksAtMostOneNode() {
@@ -161,7 +166,7 @@ final class Fleet {
         usableUntilMillis = Long.MIN_VALUE;
         WorkerHost host = requireNonNull(hosts.remove(name));
         missing.values().removeIf(node -> nowMillis >= node.untilMillis());
-        missing.put(name, new Missing(originOf(host), host.memoryBytes(), nowMillis + RETURN_MILLIS));
+        missing.put(name, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
     }
 

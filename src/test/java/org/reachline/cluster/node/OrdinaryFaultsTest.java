@@ -180,8 +180,9 @@ class OrdinaryFaultsTest {
         assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
     }
 
-    @Test
-    void theLossOfANodeThatATaskHasLeftIsOnlyToldToItsCoordinator() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void theLossOfANodeThatATaskHasLeftIsOnlyToldToItsCoordinator(boolean newLeaderBefore, boolean newLeaderAtOnce) {
         Simulation cluster = Simulation.settled(6);
         submitWide(cluster, 0);
         SimulatedAttempt wide = cluster.attempts.getLast();
@@ -193,7 +194,15 @@ class OrdinaryFaultsTest {
                 .filter(node -> !wide.group.members().contains(node.life()))
                 .findFirst()
                 .orElseThrow();
+        if (newLeaderBefore) {
+            cluster.catalog.elect(cluster.members.get(1));
+            cluster.time.pass(8_000);
+        }
         leaver.kill();
+        if (newLeaderAtOnce) {
+            cluster.catalog.elect(cluster.members.get(1));
+            cluster.time.pass(8_000);
+        }
         cluster.time.pass(1_000);
 
         assertThat(wide.lostLeavers).containsExactly(leaver.peer);

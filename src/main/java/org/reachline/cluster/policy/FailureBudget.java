@@ -17,8 +17,6 @@ public final class FailureBudget {
         DISK_FULL(10),
         /** The node at fault is left out from now on, so this cannot repeat for ever. */
         DISK_TOO_SMALL(0),
-        /** It lacked memory beside other tasks, with nothing else left to try. */
-        CROWDED(10),
         /** A driver broke down beside other work, which may be what filled the heap. */
         DRIVER_CROWDED(12),
         /** A file broke, and there is no other disk to try. */

@@ -7,7 +7,7 @@ package org.reachline.cluster.policy;
  *   <li>its nodes to itself,
  *   <li>more nodes, or larger ones,
  *   <li>the disk,
- *   <li>a few more tries, if other tasks took memory all the same.
+ *   <li>more tries, as long as other tasks take memory all the same. Its nodes are closed to them for ever longer.
  * </ol>
  *
  * <p>Nothing else lets a search go to disk. After these the run fails, and its job may ask for less. One thread uses it.
@@ -19,7 +19,13 @@ public final class MemoryRemedies {
     /** If more nodes took it no further, nothing tells what it needs, and few steps should lead to all of them. */
     private static final double BLIND_GROWTH = 4;
 
-    private final FailureBudget budget;
+    /** Closed nodes make other owners wait, so the first tries beside other tasks are left to chance. */
+    private static final int OPEN_TRIES = 2;
+
+    private static final long FIRST_CLOSURE_MILLIS = 30_000;
+    private static final int MOST_DOUBLINGS = 7;
+
+    private int crowdedTries;
     private int cores;
     private long statesWhenFull = -1;
     private int nodesTooFew;
@@ -46,10 +52,6 @@ public final class MemoryRemedies {
     public record Shortage(
             RunKind kind, int nodes, int cores, long states, boolean shared, boolean crowded, boolean moreToBeHad) {}
 
-    public MemoryRemedies(FailureBudget budget) {
-        this.budget = budget;
-    }
-
     /** Moves on to the next remedy, and tells whether there is one. */
     public boolean next(Shortage shortage) {
         if (shortage.kind() == RunKind.LONG_SHOT || (shortage.kind() == RunKind.RIVAL && !shortage.shared())) {
@@ -74,7 +76,8 @@ public final class MemoryRemedies {
         nodesTooFew = shortage.moreToBeHad() ? shortage.nodes() : 0;
         if (!again) {
             nodesTooFew = shortage.nodes() - 1;
-            return budget.spend(FailureBudget.Failure.CROWDED);
+            crowdedTries++;
+ return true;
         }
         maySpill |= !shortage.moreToBeHad();
         return true;
@@ -83,6 +86,11 @@ public final class MemoryRemedies {
     /** Returns how many cores it needs for the memory that comes with them, or 0 if it has never run out. */
     public int cores() {
         return cores;
+    }
+
+    /** Returns for how long no other task gets a core on the nodes of its next attempt. */
+    public long closureMillis() {
+        return crowdedTries < OPEN_TRIES ? 0 : FIRST_CLOSURE_MILLIS << Math.min(MOST_DOUBLINGS, crowdedTries - OPEN_TRIES);
     }
 
     public boolean maySpill() {

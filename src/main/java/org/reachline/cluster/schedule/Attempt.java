@@ -139,6 +139,11 @@ final class Attempt {
                                         > host.memoryBytes() / SLIGHT_DIVISOR));
     }
 
+    /** Whether other tasks are kept off its nodes, since they have taken their memory too often. */
+    boolean closesItsNodes(long nowMillis) {
+        return !suspended() && nowMillis - startedMillis < run.retries.memory.closureMillis();
+    }
+
     /** Takes these seats in place of those that it has. */
     void moveTo(List<AttemptSeat> group, long nowMillis) {
         if (run.history.progress().phase() == Progress.Phase.TRACING) {

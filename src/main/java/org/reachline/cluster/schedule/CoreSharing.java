@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.cluster.policy.Allocator;
 import org.reachline.cluster.policy.Capacity;
@@ -71,8 +73,17 @@ final class CoreSharing {
         solitary = new SolitaryRuns(runs, attempts);
     }
 
-    /** A run that pauses after a failure is given its cores, which stay free until it starts. */
+    /** Shares out the nodes that no attempt has closed. */
     void share(List<WorkerHost> usable, long nowMillis) {
+        Set<WorkerHost> closed = attempts.all().stream()
+                .filter(attempt -> attempt.closesItsNodes(nowMillis))
+                .flatMap(attempt -> attempt.hosts().stream())
+                .collect(Collectors.toSet());
+        shareOpen(closed.isEmpty() ? usable : usable.stream().filter(host -> !closed.contains(host)).toList(), nowMillis);
+    }
+
+    /** A run that pauses after a failure is given its cores, which stay free until it starts. */
+    private void shareOpen(List<WorkerHost> usable, long nowMillis) {
         if (usable.isEmpty() || runs.tasks().isEmpty()) {
             return;
         }
@@ -130,7 +141,7 @@ final class CoreSharing {
                 ? !run.allowedAmong(usable, fleet, nowMillis).isEmpty()
                         && (run.retries.pausing(nowMillis)
                                 || run.retries.mayRetry(usable.size(), run.awaitsNodes(fleet, nowMillis), nowMillis))
-                : !attempt.suspended();
+                : !attempt.suspended() && !attempt.closesItsNodes(nowMillis);
         if (!wantsCores) {
             return Optional.empty();
         } else if (fleet.local

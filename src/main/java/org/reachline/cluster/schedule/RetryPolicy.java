@@ -11,7 +11,7 @@ final class RetryPolicy {
     private static final long NARROWED_MILLIS = 30_000;
 
     private final FailureBudget budget = new FailureBudget();
-    final MemoryRemedies memory = new MemoryRemedies(budget);
+    final MemoryRemedies memory = new MemoryRemedies();
     private int failures;
     private long mostSavedStates;
     private int sinceCheckpoint;

@@ -224,7 +224,6 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @KnownIssue(because = "no task gets its nodes to itself while others want them", failsWith = "reason=OUT_OF_MEMORY")
     void aTaskOutlastsAnyNumberOfLargeNeighbours() {
         Simulation cluster = Simulation.settled(2);
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(small(0, 1e8)));
@@ -242,6 +241,29 @@ class LackOfMemoryTest {
         cluster.finish(HOUR_MILLIS);
 
         assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aTaskEndsBesideAnEndlessStreamOfLargeNeighbours() {
+        Simulation cluster = Simulation.settled(2);
+        SimulatedTask needy = small(0, 1e8);
+        SimulatedClient client = cluster.submit("ann", spread(2), List.of(needy));
+        awaitGroupOf(cluster, 2);
+        runOutOfMemory(cluster.attempts.getLast());
+        for (int neighbour = 1; neighbour <= 200 && !client.done(); neighbour++) {
+            cluster.submit("bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
+            cluster.time.pass(4_000);
+            List<SimulatedAttempt> running = cluster.attempts.stream().filter(SimulatedAttempt::running).toList();
+            if (running.size() > 1) {
+                running.stream().filter(attempt -> attempt.task.equals(needy)).forEach(LackOfMemoryTest::runOutOfMemory);
+            }
+            cluster.time.pass(4_000);
+        }
+
+        assertThat(client.done()).as("the task ends").isTrue();
+        assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.clients).allMatch(each -> each.result().status() == Status.COMPLETE);
     }
 
     @Test

@@ -77,7 +77,7 @@ public final class MemoryRemedies {
         if (!again) {
             nodesTooFew = shortage.nodes() - 1;
             crowdedTries++;
- return true;
+            return true;
         }
         maySpill |= !shortage.moreToBeHad();
         return true;
@@ -90,7 +90,9 @@ public final class MemoryRemedies {
 
     /** Returns for how long no other task gets a core on the nodes of its next attempt. */
     public long closureMillis() {
-        return crowdedTries < OPEN_TRIES ? 0 : FIRST_CLOSURE_MILLIS << Math.min(MOST_DOUBLINGS, crowdedTries - OPEN_TRIES);
+        return crowdedTries < OPEN_TRIES
+                ? 0
+                : FIRST_CLOSURE_MILLIS << Math.min(MOST_DOUBLINGS, crowdedTries - OPEN_TRIES);
     }
 
     public boolean maySpill() {

@@ -79,7 +79,11 @@ final class CoreSharing {
                 .filter(attempt -> attempt.closesItsNodes(nowMillis))
                 .flatMap(attempt -> attempt.hosts().stream())
                 .collect(Collectors.toSet());
-        shareOpen(closed.isEmpty() ? usable : usable.stream().filter(host -> !closed.contains(host)).toList(), nowMillis);
+        shareOpen(
+                closed.isEmpty()
+                        ? usable
+                        : usable.stream().filter(host -> !closed.contains(host)).toList(),
+                nowMillis);
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */

@@ -196,7 +196,9 @@ final class CrashAttribution {
 
     /** Counts the losses of a node's origin, but not those that it has outlived. */
     private long lossesOf(WorkerHost host, Fleet fleet) {
-        return setbacksByOrigin.get(fleet.originOf(host)).stream().filter(loss -> loss.atMillis() <= host.joinedMillis).count();
+        return setbacksByOrigin.get(fleet.originOf(host)).stream()
+                .filter(loss -> loss.atMillis() <= host.joinedMillis)
+                .count();
     }
 
     private List<WorkerHost> sparingMembers(List<WorkerHost> hosts, int cores, int nodes, Fleet fleet, long nowMillis) {

@@ -88,8 +88,8 @@ final class Fleet {
         // Their size is not known, so any may be the largest.
         Stream.concat(former.up().stream(), justLost.stream())
                 .filter(node -> !hosts.containsKey(node.name()))
-                .forEach(node -> missing.put(
-                        node.name(), new Missing(node, Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
+                .forEach(
+                        node -> missing.put(node.name(), new Missing(node, Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
     }
 
     /** Tells whether nodes are missing that may still come back. */

@@ -14,7 +14,6 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {
@@ -251,11 +250,15 @@ class LackOfMemoryTest {
         awaitGroupOf(cluster, 2);
         runOutOfMemory(cluster.attempts.getLast());
         for (int neighbour = 1; neighbour <= 200 && !client.done(); neighbour++) {
-            cluster.submit("bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
+            cluster.submit(
+                    "bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
             cluster.time.pass(4_000);
-            List<SimulatedAttempt> running = cluster.attempts.stream().filter(SimulatedAttempt::running).toList();
+            List<SimulatedAttempt> running =
+                    cluster.attempts.stream().filter(SimulatedAttempt::running).toList();
             if (running.size() > 1) {
-                running.stream().filter(attempt -> attempt.task.equals(needy)).forEach(LackOfMemoryTest::runOutOfMemory);
+                running.stream()
+                        .filter(attempt -> attempt.task.equals(needy))
+                        .forEach(LackOfMemoryTest::runOutOfMemory);
             }
             cluster.time.pass(4_000);
         }

@@ -249,7 +249,9 @@ class LackOfMemoryTest {
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(needy));
         awaitGroupOf(cluster, 2);
         runOutOfMemory(cluster.attempts.getLast());
+        awaitGroupOf(cluster, 2);
         for (int neighbour = 1; neighbour <= 200 && !client.done(); neighbour++) {
+            List<SimulatedAttempt> before = List.copyOf(cluster.attempts);
             cluster.submit(
                     "bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
             cluster.time.pass(4_000);
@@ -257,7 +259,7 @@ class LackOfMemoryTest {
                     cluster.attempts.stream().filter(SimulatedAttempt::running).toList();
             if (running.size() > 1) {
                 running.stream()
-                        .filter(attempt -> attempt.task.equals(needy))
+                        .filter(attempt -> attempt.task.equals(needy) && before.contains(attempt))
                         .forEach(LackOfMemoryTest::runOutOfMemory);
             }
             cluster.time.pass(4_000);

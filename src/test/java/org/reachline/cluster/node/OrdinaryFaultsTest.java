@@ -198,12 +198,12 @@ class OrdinaryFaultsTest {
             cluster.catalog.elect(cluster.members.get(1));
             cluster.time.pass(8_000);
         }
-        leaver.kill();
         if (newLeaderAtOnce) {
+            cluster.catalog.crash(cluster.catalog.leader());
             cluster.catalog.elect(cluster.members.get(1));
-            cluster.time.pass(8_000);
         }
-        cluster.time.pass(1_000);
+        leaver.kill();
+        cluster.time.pass(newLeaderAtOnce ? 8_000 : 1_000);
 
         assertThat(wide.lostLeavers).containsExactly(leaver.peer);
         assertThat(wide.running()).isTrue();

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
@@ -219,7 +220,8 @@ final class Drivers {
                     .filter(host ->
                             host.driven.size() < (EXPRESS_OVERBOOKING + (isSmall(job) ? 1 : 0)) * mostJobs(host))
                     .filter(host -> isSmall(job)
-                            || (undeliveredBytes < MOST_UNDELIVERED_BYTES && host.hasRoomForFiles(EXPRESS_OVERBOOKING)))
+                            || (undeliveredBytes < MOST_UNDELIVERED_BYTES
+                                    && host.hasRoomForFiles(EXPRESS_OVERBOOKING, 0)))
                     .ifPresent(host -> {
                         host.onExtraSeats.add(job);
                         drive(job, host);
@@ -374,15 +376,19 @@ final class Drivers {
     private Optional<WorkerHost> seatFor(ScheduledJob job, List<WorkerHost> hosts) {
         DriverFailures failed = failures.get(job);
         int overbooking = job.owner.startedJobs() == 0 ? 2 : 1;
-        List<WorkerHost> roomy =
-                hosts.stream().filter(host -> host.hasRoomForFiles(overbooking)).toList();
+        List<WorkerHost> roomy = hosts.stream()
+                .filter(host -> host.hasRoomForFiles(overbooking, 0))
+                .toList();
         if (!roomy.isEmpty()) {
             WorkerHost best = failed == null ? leastBusy(roomy) : Collections.min(roomy, failed.bestFirst());
             if (best.driven.size() - best.onExtraSeats.size() < overbooking * mostJobs(best)) {
                 return Optional.of(best);
             }
         }
-        return parking.yielder(job, hosts, environment.nowMillis()).map(yielder -> {
+        Stream<ScheduledJob> makingRoom = hosts.stream()
+                .flatMap(host ->
+                        host.driven.stream().filter(seated -> host.hasRoomForFiles(overbooking, seated.fileBytes)));
+        return parking.yielder(job, makingRoom, environment.nowMillis()).map(yielder -> {
             WorkerHost host = drop(yielder);
             dequeue(yielder);
             parking.add(yielder, environment.nowMillis());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.reachline.check.plan.Planner;
 
 /**
@@ -47,15 +48,13 @@ final class WaitingJobs {
         return wakeAtMillis.containsKey(job);
     }
 
-    /** Chooses a job on one of these nodes that can give its seat to a waiting one. */
-    Optional<ScheduledJob> yielder(ScheduledJob waiter, List<WorkerHost> hosts, long nowMillis) {
+    /** Chooses one of some jobs that can give its seat to a waiting one. */
+    Optional<ScheduledJob> yielder(ScheduledJob waiter, Stream<ScheduledJob> seated, long nowMillis) {
         if (nowMillis < searchAtMillis) {
             return Optional.empty();
         }
         int started = waiter.owner.startedJobs();
-        Optional<ScheduledJob> best = hosts.stream()
-                .flatMap(host -> host.driven.stream())
-                .filter(job -> onlyWaits(job, nowMillis) && keepsItsAnswers(job))
+        Optional<ScheduledJob> best = seated.filter(job -> onlyWaits(job, nowMillis) && keepsItsAnswers(job))
                 .filter(job ->
                         waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
                 .max(BEST_LAST);

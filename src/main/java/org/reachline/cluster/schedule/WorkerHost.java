@@ -169,8 +169,10 @@ final class WorkerHost {
         return undeliveredBytes.getAsLong();
     }
 
-    boolean hasRoomForFiles(int overbooking) {
-        return fileBytes < overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES);
+    /** Whether it may take one more job, once files of {@code freedBytes} have left it. */
+    boolean hasRoomForFiles(int overbooking, long freedBytes) {
+        return fileBytes - freedBytes
+                < overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES);
     }
 
     void send(LeaderOrder order) {

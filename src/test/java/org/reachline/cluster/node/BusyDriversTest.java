@@ -57,6 +57,25 @@ class BusyDriversTest {
         cluster.finish(60_000);
     }
 
+    @Test
+    void aSmallJobGivesItsSeatToALargeOneOnlyIfThatFits() {
+        Simulation cluster = Simulation.settled(1);
+        SimulatedNode node = cluster.nodes.getFirst();
+        node.extraMemoryBytes = (256 << 20) - node.memoryBytes();
+        node.restart();
+        List<SimulatedTask> shared = List.of(SimulatedTask.composition(0, 1_000));
+        IntStream.range(0, 16).forEach(_ -> cluster.submit("ann", CheckOptions.DEFAULT, shared));
+        cluster.time.pass(20_000);
+        node.drives = 0;
+        cluster.paddingBytes = 30 << 20;
+        cluster.readingMillis = 600_000;
+
+        IntStream.range(0, 8).forEach(_ -> cluster.submit("ann", CheckOptions.DEFAULT, List.of()));
+        cluster.time.pass(10_000);
+
+        assertThat(node.drives).isEqualTo(4);
+    }
+
     private static SimulatedClient limitedJobAmongSlowOnes() {
         Simulation cluster = Simulation.settled(1);
         CheckOptions limited =

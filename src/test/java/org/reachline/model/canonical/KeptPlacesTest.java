@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
 import org.reachline.testing.Allocations;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** The heap that it takes to have many modes which all switch to each other with {@code keep all}. No memory is charged for it. */
@@ -30,16 +31,27 @@ class KeptPlacesTest {
 
     @Test
     void theCanonicalFormHasNoVertexForEachKeptPlace() {
+        // With such vertices it is 2,800 bytes.
+        assertAllocatesForEachKeptPlaceLessThan(1_400);
+    }
+
+    @Test
+    @KnownIssue(because = "to order equal instances takes heap for each kept place", failsWith = "bytes allocated")
+    void theCanonicalFormTakesLittleMoreHeapThanTheTask() {
+        assertAllocatesForEachKeptPlaceLessThan(100);
+    }
+
+    private static void assertAllocatesForEachKeptPlaceLessThan(int bytesEach) {
         Task task = modes(20);
         long kept = task.model().switches().stream()
                 .mapToLong(change -> change.kept().size())
                 .sum();
         byte[] bytes = CanonicalTask.of(task).bytes();
 
-        // With such vertices it is 2,800 bytes. Most of the rest is spent on the symmetry of the instances.
         assertThat(Allocations.of(
                         () -> assertThat(CanonicalTask.of(task).bytes()).isEqualTo(bytes)))
-                .isLessThan(1_400 * kept);
+                .as("bytes allocated")
+                .isLessThan(bytesEach * kept);
     }
 
     @Test

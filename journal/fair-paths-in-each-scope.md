@@ -24,3 +24,6 @@ None of these was timed.
 The oracle was extended in the same change, to namesakes, nested composites, `remove`, constants, `--set`, planned ends, `deny` and queries. The model that wrote
 the extension had read the product, so it is less independent than the older parts. In its first 1,200 seeds it found one fault, in this change: while an urgent switch is open no path ends at rest,
 so an `anytime` step that is `rare` can leave a local `AF` no path. A local `leads to` is sound there, since the switch ends its wait. The rule now tells the two apart.
+
+After that, 2,500 seeds agreed without reuse, 1,937 by composition, and 4,000 by default. One nested model under `firing concurrent` made the oracle itself
+list subsets until its process died, so it now draws at most five stations in a configuration.

@@ -203,8 +203,8 @@ def draw(seed: int, kind: type[Draw] = Draw) -> Model:
     """Draws until a model is small enough to list. Most of those that are tiny, or have a deadlock, are passed over."""
     random = Random(seed)
     while True:
-        model = kind(random).model
         try:
+            model = kind(random).model
             graph = Graph(model)
         except TooLarge:
             continue

@@ -7,6 +7,7 @@ from dataclasses import replace
 from random import Random
 
 from . import built_in, warnings
+from .graph import TooLarge
 from .model import Arc, Block, Formula, Instance, Property, Switch, Transition
 from .random_formulas import Vocabulary
 from .random_models import Draw
@@ -15,6 +16,8 @@ from .random_models import Draw
 CONSTANTS = {"delay": ["two"], "p2": ["one"], "two": ["one", "one"], "one": [7]}
 SETTINGS = {"one": 1}
 NAMES_OF_NUMBERS = {1: ["one", "p2"], 2: ["two", "delay"]}
+# The oracle lists every subset of the transitions that could fire together.
+MOST_STATIONS = 5
 
 
 class Calculated(int):
@@ -31,6 +34,8 @@ class VariedDraw(Draw):
         model.constants, model.settings = CONSTANTS, SETTINGS
         self.copy_properties()
         blocks = [model.configuration(name) for name in model.configurations]
+        if any(sum(bool(part.places) for _, part, _ in model.walk(block)) > MOST_STATIONS for block in blocks):
+            raise TooLarge
         words = Vocabulary(random, model, blocks, top_level=True)
         model.queries = [Property("query", words.ctl(random.randint(0, 2))), words.claim("query")]
         if self.chance(0.4):

@@ -375,7 +375,7 @@ final class Drivers {
     /** Returns the one of these nodes that is to drive a job. If all are full, a job that only waits may make room. */
     private Optional<WorkerHost> seatFor(ScheduledJob job, List<WorkerHost> hosts) {
         DriverFailures failed = failures.get(job);
-        int overbooking = job.owner.startedJobs() == 0 ? 2 : 1;
+        int overbooking = overbookingFor(job);
         List<WorkerHost> roomy = hosts.stream()
                 .filter(host -> host.hasRoomForFiles(overbooking, 0))
                 .toList();
@@ -394,6 +394,14 @@ final class Drivers {
             parking.add(yielder, environment.nowMillis());
             return host;
         });
+    }
+
+    /** Only a driver can end a job with what it has found, and one at its time limit needs its seat only briefly. */
+    private int overbookingFor(ScheduledJob job) {
+        if (millisToTimeLimit(job) <= 0) {
+            return EXPRESS_OVERBOOKING;
+        }
+        return job.owner.startedJobs() == 0 ? 2 : 1;
     }
 
     /** Stops a job's driver, and returns its node. */

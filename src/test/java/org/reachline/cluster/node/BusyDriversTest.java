@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** To wait for a driver's seat costs a job time, but not its answer. */
 class BusyDriversTest {
@@ -22,7 +21,6 @@ class BusyDriversTest {
     }
 
     @Test
-    @KnownIssue(because = "a driver that is at work gives its seat to nobody", failsWith = "to be less than: 25000L")
     void aJobThatWaitsForASeatEndsAtItsTimeLimit() {
         assertThat(limitedJobAmongSlowOnes().tookMillis()).isLessThan(25_000);
     }

@@ -246,7 +246,8 @@ class LackOfMemoryTest {
     void aTaskEndsBesideAnEndlessStreamOfLargeNeighbours() {
         Simulation cluster = Simulation.settled(2);
         SimulatedTask needy = small(0, 1e8);
-        SimulatedClient client = cluster.submit("ann", spread(2), List.of(needy));
+        CheckOptions unsaved = new CheckOptions(false, CheckOptions.Method.AUTO, 2, Long.MAX_VALUE, false, HOUR_MILLIS);
+        SimulatedClient client = cluster.submit("ann", unsaved, List.of(needy));
         awaitGroupOf(cluster, 2);
         runOutOfMemory(cluster.attempts.getLast());
         awaitGroupOf(cluster, 2);

@@ -7,4 +7,5 @@
 - **Fix.** A node that was lost three times under the work, without a breakdown, is left out if others will do. A member stands in once,
   if it is not the leader and the catalog would outlive its loss.
 - **Test.** `OrdinaryFaultsTest.aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn`, which was an expected failure.
+  On five processes a job ended with the right count while two workers were killed in turn. But so it did before the fix, so only the simulation shows the bug.
 - **Cost.** Work that ends its nodes without a sign may now end each following member once. A catalog that can spare no member still lends none.

@@ -187,8 +187,8 @@ final class CrashAttribution {
         }
         boolean confined = confined();
         List<WorkerHost> others = hosts.stream()
-                .filter(host -> host.catalogMember && confined
-                        ? lossesOf(host, fleet) == 0 && !fleet.leads(host) && fleet.catalogOutlivesALoss()
+                .filter(host -> (host.catalogMember && confined)
+                        ? (lossesOf(host, fleet) == 0 && !fleet.leads(host) && fleet.catalogOutlivesALoss())
                         : lossesOf(host, fleet) < LOSSES_TO_TRY_OTHERS)
                 .toList();
         return WorkerHost.coresOf(others) < cores ? hosts : others;

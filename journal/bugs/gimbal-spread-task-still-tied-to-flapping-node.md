@@ -1,8 +1,8 @@
-# A spread task stayed tied to a large node that kept crashing (KH6)
+# A spread task is still tied to a larger node that keeps crashing
 
-- **Found by** a tester (a model) of an earlier release. It was a known issue.
-- **Showed as** a `--spread` task that never went to disk, if the healthy nodes shared the crashing node's machine.
-- **Cause.** The whole machine was shunned. That left too few nodes, so nothing was left out.
-- **Fix.** A node that has stayed in session since before its machine was shunned is not shunned.
-- **Test.** `LackOfMemoryTest.aSpreadTaskGoesToDiskOnTheMachineOfALargerNodeThatKeepsCrashing`, which was an expected failure.
-- **Cost.** On a machine whose nodes crash one by one, each may cost the task one attempt.
+Case `gimbal-spread-task-still-tied-to-flapping-node`, found by a tester that is a model. **Still open: no fix was tried, for lack of time.** It costs time only.
+
+- **How it shows:** The steady workers share the crashing one's machine, or two larger workers crash strictly in turn. Every attempt starts on a crashing node: 13 were lost in 151 s.
+- **Cause, by reading:** The whole machine is shunned, so too few nodes count as steady to pass over the larger one. Losses on two machines shun neither.
+- **Tests:** `LackOfMemoryTest.aSpreadTaskGoesToDiskOnTheMachineOfALargerNodeThatKeepsCrashing` is expected to fail, and passes if the steady worker has a machine of its own.
+  So is `OrdinaryFaultsTest.aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn`, for the second cause.

@@ -1,11 +1,12 @@
-# A job stayed on two nodes that crashed in turn (KH5)
+# rota-confined-to-flapping-worker
 
-- **Found by** a tester (a model) of an earlier release. It was a known issue.
-- **Showed as** a job that never ended, while three healthy members were idle.
-- **Cause.** Losses on two machines look like work that ends its nodes, which is kept from the members as long as any worker is up.
-  Also, each loss of the idle node excused the loss of the busy one, so that no count ever grew. A first fix missed this.
-- **Fix.** A node that was lost three times under the work, without a breakdown, is left out if others will do. A member stands in once,
-  if it is not the leader and the catalog would outlive its loss.
-- **Test.** `OrdinaryFaultsTest.aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn`, which was an expected failure.
-  On five processes a job ended with the right count while two workers were killed in turn. But so it did before the fix, so only the simulation shows the bug.
-- **Cost.** Work that ends its nodes without a sign may now end each following member once. A catalog that can spare no member still lends none.
+Found by a tester that is a model. A task that had lost a member was given again and again to the only worker, which kept crashing, while two members idled.
+
+**Cause.** Losses of two origins confine work to plain nodes, and `Suspicion.blame` shunned nothing once it was confined.
+
+**Fix.** Confined work shuns an origin that is lost twice in a row, if no node broke down under it and no other origin is shunned. Without that last condition, work that silently ends two workers would, by reading, shun both and move to the members.
+
+**Test.** `OrdinaryFaultsTest.aTaskThatLostAMemberDoesWithoutTheOnlyWorkerIfThatKeepsCrashing` had six attempts on the worker before. The case passes. A form in which the worker lives for 70 s passed without the fix too, and was dropped.
+
+**Cost.** Work that ends a member and then twice the only worker, all without a sign, now goes back to a member, after 30 s if one is down. That can cost the majority, as it already could without a worker. Two workers that flap in turn still confine the work to them.
+In the simulation, a task of 100 s then had no answer after 100 attempts, beside three steady members. `OrdinaryFaultsTest.aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn` is expected to fail.

@@ -1,9 +1,14 @@
-# A task that would fit alone failed beside others (KN3)
+# Other work could make a lack of memory final
 
-- **Found by** a tester (a model) of an earlier release. It was a known issue.
-- **Showed as** a job that failed for lack of memory, after six tries beside other large tasks.
-- **Cause.** Such tries used up the task's allowance, and nothing kept tasks that looked short from sharing its nodes.
-- **Fix.** A try in which others held memory costs nothing. After two, the next has its nodes to itself for 30 s, and each later one for twice as long, up to 64 minutes.
-  Guests of the express lane still come, so that short jobs stay quick. A task that lacks memory with no large neighbour fails as before.
-- **Tests.** `LackOfMemoryTest.aTaskOutlastsAnyNumberOfLargeNeighbours`, which was an expected failure, and `aTaskEndsBesideAnEndlessStreamOfLargeNeighbours`.
-- **Cost.** Other owners' longer tasks wait while the nodes are closed.
+A lead from reading the scheduler, by a model. It was confirmed in the simulation, and has no case on a real cluster.
+
+**Cause.** A spread run that needed its nodes' whole memory started on idle nodes, but nothing kept later spread runs off them. And a run was retried for having shared its nodes only once.
+
+**Fix.** No spread run starts on the nodes of one that has run out of memory. It waits for its turn. Other tasks may still share a core there, so that short ones pass.
+If one of them held over a sixteenth of a node's memory during what would be the last attempt, the run is tried again. That costs a sixth of its allowance, which a further checkpoint renews.
+
+**Tests.** `noSpreadTaskStartsOnTheNodesOfOneThatNeedsTheirMemory` and `aLackOfMemoryBesideAnotherSearchIsNotFinal` in `LackOfMemoryTest`.
+
+**Cost.** A spread task can wait a minute for those nodes, or ten behind its own owner's. On a busy cluster a task that fits nowhere can take five more attempts.
+
+**Open.** The sixth crowded attempt without progress is final. Without a limit, a model that fits nowhere would hold a busy cluster for ever.

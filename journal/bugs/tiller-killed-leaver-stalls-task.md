@@ -1,8 +1,13 @@
-# A task stood still when it lost a leaving node as the leader changed (KH15)
+# A node that was lost while its group shrank stalled the task for 30 s
 
-- **Found by** a tester (a model) of an earlier release. It was a known issue.
-- **Showed as** a search that waited 30 s for a dead node's states.
-- **Cause.** Only the leader that had shrunk a group knew which nodes had left it, and told the coordinator of their loss.
-- **Fix.** A new leader tells the coordinator of each search that it takes over of every missing node, and of every later loss. The coordinator ignores those that it does not need.
-- **Test.** Two new rows of `OrdinaryFaultsTest.theLossOfANodeThatATaskHasLeftIsOnlyToldToItsCoordinator`. It was not shown on separate processes.
-- **Cost.** One message for each such search and lost node. A node that restarts within the takeover is not seen as lost, and can still cost the 30 s.
+Case `tiller-killed-leaver-stalls-task`. Found by the tester `tiller`, which is a model. 22f48e5 has it too.
+
+**Cause.** The leader counts a node out of an attempt as it sends the `Resize`, so its loss ended nothing. The coordinator, which still had states there, waited for its wave to time out.
+
+**Fix.** The leader remembers the nodes that an attempt has had, and tells the coordinator when one is lost (`Order.LeaverLost`). That ends the attempt as interrupted only if it still has a worker there or waits for one.
+The leader does not decide this itself: it cannot know when the handover is over, and would end attempts, and blame jobs, for nodes that they left long ago. The ending is the one that came after 30 s before, so the blame is the same.
+
+**Tests.** The two `theLossOfANodeThat…` tests of `ShrinkingTest`, and `OrdinaryFaultsTest.theLossOfANodeThatATaskHasLeftIsOnlyToldToItsCoordinator`. With the new calls made idle, the first and the last fail; the other guards against ending too much.
+The case with `FAULT=pause` stands still for 9 s, and with `kill -9` for at most 3 s in eight tries.
+
+**Cost.** One more kind of order. By reading, a leaver that is lost together with a change of leader still costs the 30 s, since the new leader never knew it.

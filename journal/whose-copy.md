@@ -41,3 +41,10 @@ The first version passed over every copy without a label if a labelled one was t
 had let an older copy on the same disk win, and `UnknownPastTest.aMembersLaterCopyWithoutALabelIsNotPassedOverForAnOlderOne` showed that path. Such a copy on a member now holds a founding up, and its label is read again.
 
 A method `Roster.isBlank` became a stored field, since Jackson takes it for a getter, and no label could be read back.
+
+## Tried
+
+Both torture tests passed with seed 2 and three rounds. `CatalogHistoryTest` passed 23 of 24 histories with seeds 3 to 10, among them all eight with damaged files and new secrets.
+
+**Unexplained.** Seed 9 under the promised faults found no leader in the 35 s after its last fault, on an overloaded machine. No member logged an obstacle, and one was in the middle of a founding at the end,
+so groups may have been founded again and again without an election. The same seed then passed 70 times of 70. Whether 0.5.0 can do this too is not known.

@@ -6,7 +6,7 @@ Known to the project, and listed again by a reviewer, which is a model.
 
 **Cause.** All that the member could compare went back with its disk.
 
-**Fix.** Every other node stores how far it has seen that catalog come (`Witness`). If a new group starts from less, both log a warning with the two dates.
+**Fix.** Every other node stores how far it has seen that catalog come (`OlderDiskWatch`). If a new group starts from less, both log a warning with the two dates.
 
 **Test.** `UnavoidableLossTest.aNodeThatHasSeenMoreWarnsOfTheOnlyMembersOlderDisk`, which also demands silence after a plain restart.
 

@@ -122,7 +122,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
                 case CatalogRequest.ConfirmLeader _ -> confirmLeader();
                 case CatalogRequest.Testify testimony -> {
-                    Witness.report(testimony);
+                    OlderDiskWatch.report(testimony);
                     yield true;
                 }
                 case CatalogRequest.Probe _ -> probe.start();

@@ -30,7 +30,7 @@ final class CensusPoller {
     /** Even a member that follows a leader must learn that it was replaced, or that there is a newer list. */
     private static final Duration AT_REST = Duration.ofSeconds(2);
 
-    /** There may be a thousand nodes that are no members. Beside an only member each is a {@link Witness}, and asks more often. */
+    /** There may be a thousand nodes that are no members. Beside an only member each has an {@link OlderDiskWatch}, and asks more often. */
     private static final Duration AS_BYSTANDER = Duration.ofSeconds(30);
 
     /** What this node has to do with the catalog, which tells whom it asks and how often. */

@@ -62,7 +62,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final Supplier<Optional<Catalog.Lead>> lead;
     private final CensusPoller poller;
     private final Founder founder;
-    private final Witness witness;
+    private final OlderDiskWatch witness;
     private final long process = new SecureRandom().nextLong();
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-supervisor");
     private final Stopwatch sinceRescan = Stopwatch.createStarted();
@@ -89,7 +89,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.runner = runner;
         this.lead = lead;
         poller = new CensusPoller(transport, seat);
-        witness = new Witness(transport, folder);
+        witness = new OlderDiskWatch(transport, folder);
         founder = new Founder(transport, tuning, this::stopEndedRun);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }

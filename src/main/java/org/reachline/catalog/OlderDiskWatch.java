@@ -13,14 +13,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Remembers how far a catalog of one member has come, and warns if it starts again from less. For one thread. */
-final class Witness {
-    private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+final class OlderDiskWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(OlderDiskWatch.class);
 
     private final Transport transport;
     private final CatalogFolder folder;
     private @Nullable Reach seen;
 
-    Witness(Transport transport, CatalogFolder folder) {
+    OlderDiskWatch(Transport transport, CatalogFolder folder) {
         this.transport = transport;
         this.folder = folder;
     }

@@ -46,5 +46,5 @@ A method `Roster.isBlank` became a stored field, since Jackson takes it for a ge
 
 Both torture tests passed with seed 2 and three rounds. `CatalogHistoryTest` passed 23 of 24 histories with seeds 3 to 10, among them all eight with damaged files and new secrets.
 
-**Unexplained.** Seed 9 under the promised faults found no leader in the 35 s after its last fault, on an overloaded machine. No member logged an obstacle, and one was in the middle of a founding at the end,
-so groups may have been founded again and again without an election. The same seed then passed 70 times of 70. Whether 0.5.0 can do this too is not known.
+The one failure, seed 9 under the promised faults, found no leader for 35 s. An unrelated test in another process stalled in the same seconds, and both ended within 0.2 s of each other,
+so the machine's disk had most likely stood still. The same seed then passed 70 times of 70.

@@ -37,7 +37,7 @@ final class LeftoverCollector {
     }
 
     /**
-     * Is quick, since the leader serves only afterwards. It skims the copies, and so releases none. It leaves out those that
+     * Is quick, since the leader serves only afterwards. It skims the copies, and so releases no large one. It leaves out those that
      * are stuck, so that one bad disk does not hold up every new leader.
      */
     void mergeWaiting() {
@@ -84,8 +84,9 @@ final class LeftoverCollector {
             if (leftover.state() == Leftover.State.WAITING) {
                 LOG.info("Merging the copy of the catalog that {} has in {}", leftover.node(), leftover.folder());
             }
-            Optional<String> obstacle = merger.merge(skims ? new SkimmedTable(remote) : remote);
-            if (skims) {
+            SkimmedTable skimmed = new SkimmedTable(remote);
+            Optional<String> obstacle = merger.merge(skims ? skimmed : remote);
+            if (!skimmed.wasExact()) {
                 return Optional.empty();
             }
             return Optional.of(

@@ -21,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Snapshots;
@@ -125,13 +127,16 @@ class LeftoverExchangeTest {
         assertThat(catalog).containsOnlyKeys("first", "second");
     }
 
-    @Test
-    void aValueWithTheFingerprintOfAnotherIsNotTakenForIt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, SkimmedTable.MOST_VALUES_COMPARED})
+    void aValueWithTheFingerprintOfAnotherIsNotTakenForIt(int equalValues) throws IOException {
         byte[] own = new byte[5];
         byte[] twin = HexFormat.of().parseHex("f176ec0501"); // The checksum's polynomial
         assertThat(Table.fingerprint(twin)).isEqualTo(Table.fingerprint(own));
+        IntStream.range(0, equalValues).forEach(key -> catalog.put("equal/" + key, own));
+        catalog.put("key", twin);
+        held.put(COPY, tableOf(catalog));
         catalog.put("key", own);
-        held.put(COPY, tableOf(Map.of("key", twin)));
 
         leader.collect((OwnMerger) this::union, List.of(LEADER, HOLDER), leadEnded)
                 .join();

@@ -156,11 +156,12 @@ final class ResponseExchange {
                 TaskRegion region = inquiry.regionOf(entry);
                 QuestionSetting setting = new QuestionSetting(region, List.of(entry), firstTimes(region));
                 TaskQuestion question = new TaskQuestion(setting, waitFromRoot(setting));
-                times.set(
-                        sink,
-                        inquiry.askAside(question)
-                                .flatMap(ResponseExchange::timeOfSink)
-                                .orElse(QuestionSetting.NEVER));
+                Verdict beyond = inquiry.askAside(question).orElse(Verdict.UNDECIDED);
+                if (timeOfSink(beyond).isPresent()) {
+                    // A trace that leaves by this exit goes on with that of the wait behind it.
+                    fromEntries.put(entry, beyond);
+                    times.set(sink, timeOfSink(beyond).orElseThrow());
+                }
                 answered &= !inquiry.open().contains(question);
             }
         }

@@ -139,6 +139,27 @@ final class ExchangedClaimsTest {
                 .hasSizeLessThanOrEqualTo(5 * modes);
     }
 
+    @ParameterizedTest
+    @CsvSource({"s.idle leads to s.done", "s.start leads to s.finish"})
+    void aLateResponseBehindAnyOfManyExitsHasItsTrace(String property) {
+        for (int slow = 0; slow < 5; slow++) {
+            StringBuilder text = new StringBuilder("""
+                    module Hub { place home = 1, idle  transition start : home[1, inf] -> idle }
+                    module Station(n) { place busy = 1, done  transition finish : busy[n, inf] -> done
+                      transition clear : done[1, inf] -> busy }
+                    configuration H { instance s : Hub }  initial H
+                    """);
+            for (int mode = 0; mode < 5; mode++) {
+                text.append(
+                        "configuration M%1$d { instance s : Station(%2$d) }  urgent switch s%1$d : H -> M%1$d when s.idle\n"
+                                .formatted(mode, mode == slow ? 9 : 2));
+            }
+
+            var _ = checkPlainly(
+                    ModelReader.parse(Models.sources(text + "property p : " + property + " within 5")), slow);
+        }
+    }
+
     @Test
     void aWaitMayPassThroughOverAThousandTasks() {
         int length = 1_400;

@@ -72,7 +72,10 @@ class ReleasedCatalogsTest {
     private static Map<String, ByteBuffer> contentsOf(Path folder) throws IOException {
         CatalogMember member = start(folder);
         try {
-            return Map.copyOf(Maps.transformValues(await(member::lead).scan(""), ByteBuffer::wrap));
+            // Unpacked files are a restore, which leaves a mark under a random name. No release wrote such a key.
+            Map<String, byte[]> released =
+                    Maps.filterKeys(await(member::lead).scan(""), key -> !key.startsWith("catalog/gap/"));
+            return Map.copyOf(Maps.transformValues(released, ByteBuffer::wrap));
         } finally {
             stop(member);
         }

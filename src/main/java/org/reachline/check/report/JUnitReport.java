@@ -3,8 +3,10 @@ package org.reachline.check.report;
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -36,8 +38,10 @@ public final class JUnitReport {
     private static final int TOLD_IN_A_CASE = 20;
 
     private final Suite suite;
+    private final String job;
 
-    private JUnitReport(Suite suite) {
+    private JUnitReport(Suite suite, String job) {
+        this.job = job;
         this.suite = suite;
     }
 
@@ -111,12 +115,19 @@ public final class JUnitReport {
             output.addAll(suite.output());
             suite = new Suite(suite.name(), suite.seconds(), cases, output);
         }
-        return new JUnitReport(suite);
+        return new JUnitReport(suite, result.job());
     }
 
-    /** Returns one file for several models. */
+    private Suite namingItsJob() {
+        return new Suite(suite.name() + " (job " + job + ")", suite.seconds(), suite.cases(), suite.output());
+    }
+
+    /** Returns one file for several models. Those of one name get their jobs' ids too, since a reader may keep only one case of a name. */
     public static byte[] toXml(List<JUnitReport> reports) {
-        List<Suite> suites = reports.stream().map(report -> report.suite).toList();
+        Multiset<String> names = HashMultiset.create(Lists.transform(reports, report -> report.suite.name()));
+        List<Suite> suites = reports.stream()
+                .map(report -> names.count(report.suite.name()) > 1 ? report.namingItsJob() : report.suite)
+                .toList();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
             XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(bytes, "UTF-8");

@@ -24,9 +24,12 @@ import org.reachline.platform.store.Store;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 final class TracingMemoryTest {
+    /** It puts the goal over 250,000 steps away. */
+    private static final String ODOMETER = "instance odometer : Odometer";
 
     @Test
     void aTraceThatLacksMemoryCostsNeitherTheCountsNorAnyVerdict() {
@@ -71,6 +74,38 @@ final class TracingMemoryTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "the search for a trace has no limit of its own on time",
+            failsWith = "three times the polls of the verdicts")
+    void aCompositionDoesNotWaitLongForATraceThatIsTooLongToGive() {
+        Budget thriceTheVerdicts = new Budget() {
+            private long polls;
+            private long most = Long.MAX_VALUE;
+
+            @Override
+            public void poll(long statesKnown) {
+                if (++polls > most) {
+                    throw new CancellationException("three times the polls of the verdicts");
+                }
+            }
+
+            @Override
+            public void interim(Outcome outcome, List<ComponentUse> components) {
+                if (outcome.undecidedClaims() == 0) {
+                    most = Math.min(most, 3 * polls);
+                }
+            }
+        };
+
+        assertThat(new Composer(Store.NONE, new MemoryPool(1 << 28))
+                        .compose(counters(16, ODOMETER, "not"), thriceTheVerdicts)
+                        .outcome()
+                        .verdicts())
+                .extracting(Verdict::holds)
+                .containsExactly(false, true);
+    }
+
+    @Test
     void aSlowTraceDoesNotCostTheVerdictOnTimeLocks() {
         List<Outcome> shown = new ArrayList<>();
 
@@ -107,6 +142,8 @@ final class TracingMemoryTest {
     private static Task counters(int count, String more, String negation) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Counter { place left = 160, done  transition count : left -> done }
+                module Odometer { place laps = 500, left = 500, done
+                  transition count : left -> done  transition lap : laps + 500 * done -> 500 * left }
                 module Loop { place a = 1, b, rest
                   transition there : a -> b  transition back : b -> a
                   transition leave : b -> rest  transition enter : rest[2, inf] -> a }
@@ -117,7 +154,8 @@ final class TracingMemoryTest {
                         ExtremeModels.repeat(count - 1, "instance c# : Counter"),
                         more,
                         negation,
-                        ExtremeModels.repeat(count - 1, "not c#.left and"))));
+                        ExtremeModels.repeat(count - 1, "not c#.left and")
+                                + (more.equals(ODOMETER) ? " not odometer.laps and" : ""))));
         return new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
     }
 }

@@ -3,16 +3,19 @@ package org.reachline.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.HistoryGaps;
 import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.Submission;
@@ -59,10 +62,12 @@ class ReleasedJobsTest {
     @Test
     void itsJobsStayForAWholeRetentionAndThenLeaveNothingBehind() throws IOException {
         try (TestLedger ledger = open()) {
+            Set<String> markOfTheRestore = Set.copyOf(HistoryGaps.of(ledger.lead));
             ledger.pass(Duration.ofMinutes(59));
             assertThat(ledger.jobs.endedJobs()).isEqualTo(6);
             ledger.pass(Duration.ofMinutes(2));
-            assertThat(ledger.lead.sizes("").keySet()).isSubsetOf("catalog/former-members", "clock/uptime");
+            assertThat(Sets.difference(ledger.lead.sizes("").keySet(), markOfTheRestore))
+                    .isSubsetOf("catalog/former-members", "clock/uptime");
         }
     }
 

@@ -33,8 +33,9 @@ class InterimTest {
         SearchSimulation world = new SearchSimulation(0, task, 0, 2);
         Exploration search = world.startCalmly(world.peers, List.of());
 
+        List<Integer> cheapestFirst = List.of(3, 1, 2);
         for (int number = 1; number <= 3; number++) {
-            ClaimAtHand claim = new ClaimAtHand(number, 3, null);
+            ClaimAtHand claim = new ClaimAtHand(cheapestFirst.get(number - 1), 3, null);
             world.timeline.runUntil(() -> claim.equals(search.progress().judging()), Duration.ofHours(1));
 
             Outcome soFar = search.interim().orElseThrow();

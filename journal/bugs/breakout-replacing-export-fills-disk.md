@@ -7,3 +7,4 @@ Case `breakout-replacing-export-fills-disk`. Found by a tester, which is a model
 - **Fix:** If the disk fills, the export decides again, by the real size of what it has written, and goes on with its finished stretches.
 - **Test:** `ParquetExportTest.anExportThatOutgrowsItsEstimateTakesTheRoomOfTheEarlierOne`
 - **Cost:** None. If the estimate fits in the earlier export's room but the real files do not, that export is still deleted in vain.
+- **Left:** That loss is a known issue: `ParquetExportTest.anExportThatCannotFitLeavesTheEarlierOneThoughItsEstimateFits`.

@@ -1,7 +1,12 @@
 package org.reachline.check.export.parquet;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,10 +22,11 @@ import java.util.stream.Stream;
 
 /**
  * Tells the files of exports from those of others. A name alone proves nothing: a table must have an export's footer, or else be listed by
- * the manifest or a receipt, as a damaged one is.
+ * the manifest or a receipt and look like what damage leaves of it.
  */
 final class ExportOwnership {
     private static final int HEAD_BYTES = 64;
+    private static final ByteSource MAGIC = ByteSource.wrap("PAR1".getBytes(US_ASCII));
 
     private ExportOwnership() {}
 
@@ -29,11 +35,12 @@ final class ExportOwnership {
         Path manifest = folder.path().resolve(ExportFolder.MANIFEST);
         require(manifest, _ -> folder.manifest().isPresent() || Files.size(manifest) == 0);
         requireUnfinished(folder);
-        Set<Path> listed = new HashSet<>();
+        SetMultimap<Path, Long> listedSizes = HashMultimap.create();
         Stream.concat(
                         folder.manifest().stream().flatMap(whole -> whole.files().stream()),
                         folder.receipts().stream().flatMap(receipt -> receipt.files().stream()))
-                .forEach(file -> listed.add(folder.path().resolve(file.path())));
+                .forEach(file -> listedSizes.put(folder.path().resolve(file.path()), file.bytes()));
+        Set<Path> listed = new HashSet<>(listedSizes.keySet());
         List<Path> tables = new ArrayList<>(folder.placedFiles());
         Path steps = folder.path().resolve(ExportFolder.STEPS);
         // Whoever places a stretch also writes the steps.
@@ -45,10 +52,20 @@ final class ExportOwnership {
             require(
                     table,
                     file -> (file.equals(steps) || folder.firstIdOf(file).isPresent())
-                            && (listed.contains(file)
+                            && (listedSizes.containsEntry(file, Files.size(file))
+                                    || (listed.contains(file) && hasLostItsEnd(file))
                                     || Files.size(file) == 0
                                     || ExportFooter.of(file).isPresent()));
         }
+    }
+
+    /** Whether it begins as a Parquet file does, but does not end so. */
+    private static boolean hasLostItsEnd(Path file) throws IOException {
+        ByteSource content = MoreFiles.asByteSource(file);
+        long size = content.size();
+        return content.slice(0, MAGIC.size()).contentEquals(MAGIC.slice(0, size))
+                && !content.slice(Math.max(MAGIC.size(), size - MAGIC.size()), MAGIC.size())
+                        .contentEquals(MAGIC);
     }
 
     private static void requireUnfinished(ExportFolder folder) throws IOException {

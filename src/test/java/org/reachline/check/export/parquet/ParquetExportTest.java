@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,11 +17,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.export.ExportWatch;
 import org.reachline.states.numbered.IdRange;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.testing.DuckDb;
 import org.reachline.testing.KeptGraphs;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 class ParquetExportTest {
@@ -199,6 +203,67 @@ class ParquetExportTest {
                     new ExportWatch(_ -> {}, _ -> full.get() ? 0 : Long.MAX_VALUE));
 
             assertThat(manifest).content().contains(real.graph());
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only the estimate tells whether the new files will fit in the room of the earlier ones",
+            failsWith = "the manifest of either export")
+    void anExportThatCannotFitLeavesTheEarlierOneThoughItsEstimateFits() throws IOException, SQLException {
+        try (NumberedGraph small = KeptGraphs.of(Models.PUSHER, folder);
+                NumberedGraph large = KeptGraphs.of(RACKS, folder)) {
+            export(small, 1, 9);
+            StretchWriter real = new GraphStretches(large);
+            StretchWriter tooLarge =
+                    Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> switch (method.getName()) {
+                        case "write" -> throw new IOException("No space left on device");
+                        case "estimateBytes" -> 1L;
+                        default -> method.invoke(real, arguments);
+                    });
+
+            assertThatThrownBy(() -> export(tooLarge, new IdRange(0, large.states()), new ExportWatch(_ -> {}, _ -> 0)))
+                    .hasMessageFindingMatch("No space left|has room for only");
+        }
+        assertThat(folder.resolve("graph/manifest.json"))
+                .as("the manifest of either export")
+                .exists();
+        assertHoldsOnlyThePusher();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"states/0000000000000.parquet, parquet", "edges/0000000000000.parquet, csv", "steps.parquet, parquet"})
+    void aUsersFileInPlaceOfAListedTableStays(String table, String format) throws IOException, SQLException {
+        Path file = folder.resolve("graph").resolve(table);
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            // First a receipt lists the tables, and then the manifest.
+            for (IdRange share : List.of(FIRST_HALF, new IdRange(0, graph.states()))) {
+                export(new GraphStretches(graph), share, new ExportWatch(_ -> {}));
+                DuckDb.query("copy (select 'mine' as note) to '%s' (format %s); select 1".formatted(file, format));
+                byte[] own = Files.readAllBytes(file);
+
+                assertThatThrownBy(() -> export(graph, Integer.MAX_VALUE, 9))
+                        .hasMessageContaining(table + " is no file of an export");
+
+                assertThat(file).hasBinaryContent(own);
+                Files.delete(file);
+            }
+        }
+    }
+
+    @Test
+    void aTableThatIsCutShortOrPaddedIsWrittenAgain() throws IOException {
+        Path file = folder.resolve("graph/states/0000000000000.parquet");
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            export(graph, 1, 9);
+            byte[] bytes = Files.readAllBytes(file);
+            for (int length : List.of(0, 1, 4, 5, bytes.length / 2, bytes.length - 1, bytes.length + 1)) {
+                Files.write(file, Arrays.copyOf(bytes, length));
+
+                export(graph, Integer.MAX_VALUE, 9);
+
+                assertThat(file).hasBinaryContent(bytes);
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * Takes a job to its ending on the node that drives it: checks its model, and the old model that it is compared
@@ -69,7 +70,7 @@ final class ClusterJob {
                 () -> OldModel.of(sources.get()), Duration.ZERO, spec.options().withoutFailFast());
     }
 
-    /** Completes on the job's executor. A full heap fails the future, since another node may have room. */
+    /** Completes on the job's executor. A lack of heap or threads fails the future, since another node may have room. */
     private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {
         LocalJob job = new LocalJob(
                 spec.model(),
@@ -84,8 +85,11 @@ final class ClusterJob {
         return job.result()
                 .thenApplyAsync(
                         result -> {
-                            if (result.status() == Status.FAILED && (job.ranOutOfHeap() || runner.ranOutOfHeap())) {
-                                throw new OutOfMemoryError("Java heap space");
+                            if (result instanceof Result.Unanswered unanswered
+                                    && result.status() == Status.FAILED
+                                    && (job.ranOutOfHeap() || runner.ranOutOfHeap())) {
+                                throw new NoVerdictException(
+                                        NoVerdictException.Reason.OUT_OF_MEMORY, unanswered.error());
                             }
                             return result;
                         },

@@ -14,6 +14,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.plan.Planner;
@@ -36,6 +39,7 @@ class ClusterJobTest {
     private final CompletableFuture<Void> askedTwice = new CompletableFuture<>();
     private final DriverThreads threads = new DriverThreads(1);
     private final Stopwatch leaderless = Stopwatch.createUnstarted();
+    private Runnable onAsking = () -> {};
     private Planner planner;
 
     @BeforeEach
@@ -91,6 +95,19 @@ class ClusterJobTest {
         driver.cancel().run();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"unable to create native thread", "Java heap space"})
+    void aDriverThatBreaksDownNamesWhatItLacked(String lack) {
+        onAsking = () -> {
+            throw new OutOfMemoryError(lack);
+        };
+
+        Engine.Driver driver = drive(ring(1), Duration.ZERO);
+
+        assertThat(driver.ending()).failsWithin(Duration.ofMinutes(1));
+        assertThat(Failures.describe(driver.ending().exceptionNow())).endsWith("out of memory: " + lack);
+    }
+
     private static Sources ring(int tokens) {
         return Models.sources(
                 "module M { place a = %d  transition t : a[1, 1] -> a }  configuration C { instance m : M }"
@@ -108,6 +125,7 @@ class ClusterJobTest {
     private final class Unanswered implements Engine.TaskRequests {
         @Override
         public CompletableFuture<LeaderOrder.Reply> ask(TaskSpec task, boolean needed) {
+            onAsking.run();
             if (asked.add(task.run()) && asked.size() == 2) {
                 askedTwice.complete(null);
             }

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** What becomes of a job whose driver runs out of heap, or whose orders throw. */
 class DriverFailureTest {
@@ -53,6 +54,22 @@ class DriverFailureTest {
                 Stream.generate(() -> submit(cluster)).limit(5).toList();
         cluster.finish(LIMIT_MILLIS);
         assertThat(clients).allMatch(client -> client.result().status() == Status.COMPLETE);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a lack of threads counts as a full heap, whose few tries follow each other at once",
+            failsWith = "the last: out of memory: unable to create native thread")
+    void aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread() {
+        Simulation cluster = Simulation.settled(1);
+        cluster.nodes.getFirst().failingDrives = Integer.MAX_VALUE;
+        SimulatedClient client = submit(cluster);
+        var _ = cluster.time.runUntil(client::done, 10_000);
+
+        cluster.nodes.getFirst().failingDrives = 0;
+        cluster.finish(LIMIT_MILLIS);
+
+        assertThat(client.result()).matches(result -> result.status() == Status.COMPLETE);
     }
 
     @Test

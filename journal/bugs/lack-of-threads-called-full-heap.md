@@ -1,0 +1,11 @@
+# A lack of threads was reported as a full heap
+
+Left over from the case `public-waits-use-up-threads-and-fail-jobs`. Found by a tester, which was a model.
+
+- **How it showed:** A job on a node that could start no thread failed with "Java heap space", for which the manual advises a larger heap.
+- **Cause:** `ClusterJob` replaced the message of any `OutOfMemoryError`.
+- **Fix:** It passes the job's own message on.
+- **Test:** `ClusterJobTest.aDriverThatBreaksDownNamesWhatItLacked`.
+- **Cost:** None. The message may now name a configuration too.
+- **Left:** The job still fails for good, since its few tries follow each other at once. The scheduler would have to pause them.
+  `DriverFailureTest.aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread` is a known issue.

@@ -1,0 +1,77 @@
+package org.reachline.cli;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.ReservedPorts;
+
+@Timeout(300)
+class LargeSubmissionTest {
+    private static final int MODELS = 64;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theSubmittedModelsNeedNotFitIntoTheHeapAtOnce() throws Exception {
+        try {
+            CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
+
+            assertThat(sendANight("submit", "cluster/cluster.json")
+                            .expect(0)
+                            .out()
+                            .lines())
+                    .hasSize(MODELS);
+        } finally {
+            CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        }
+    }
+
+    /** A cluster that does not answer stands for one that is slower than the command. */
+    @Test
+    @KnownIssue(
+            because = "it reads ahead by a number of models, whatever their size, and keeps each until its report",
+            failsWith = "Terminating due to java.lang.OutOfMemoryError")
+    void aCheckThatWaitsForItsClusterDoesNotFillTheHeapWithModels() throws Exception {
+        ClusterFile.create(List.of(new Peer("a", "127.0.0.1", ReservedPorts.take(2), "here")))
+                .write(folder.resolve("silent.json"));
+
+        CommandRun run = sendANight("check", "silent.json");
+
+        assertThat(run.out() + run.err()).doesNotContain("OutOfMemoryError");
+    }
+
+    /** Its models have nothing in common, and take the whole heap when compressed. */
+    private CommandRun sendANight(String command, String connection) throws Exception {
+        Path night = Files.createDirectory(folder.resolve("night"));
+        Random random = new Random(1);
+        Base64.Encoder comments = Base64.getMimeEncoder(1 << 16, "--><!--".getBytes(US_ASCII));
+        byte[] layout = new byte[2 << 20];
+        for (int model = 0; model < MODELS; model++) {
+            random.nextBytes(layout);
+            Files.writeString(
+                    night.resolve(model + ".pnml"),
+                    "<pnml><net id='n'><place id='p'/><!--%s--></net></pnml>"
+                            .formatted(comments.encodeToString(layout)));
+        }
+        return CommandRun.launch(
+                folder,
+                "env",
+                "REACHLINE_JAVA_OPTIONS=-Xmx128m -Xmn16m -XX:ActiveProcessorCount=2 -XX:+ExitOnOutOfMemoryError",
+                Main.launcher(),
+                command,
+                night,
+                "--cluster=" + connection);
+    }
+}

@@ -27,7 +27,8 @@ It is in the seed, so no crash can leave a catalog that serves without it. Dropp
 Copies of 0.5.0 have no mark, and an upgrade must keep their tokens. So the first start of a later release marks them, if the earlier one has used that data folder.
 
 **What is left.** A disk that is put back to a snapshot keeps its mark, and so does an old folder that is moved away and back. If that happens to most members, nothing that they hold has heard of the revocation.
-The same holds for a majority that serves on, cut off, beside a recovered catalog. The token then works until the copies are merged, or for good if the revocation lies in a damaged part of the only log that has it. `TokenHistoryTest` has the first as a known issue.
+The same holds for a majority that serves on, cut off, beside a recovered catalog. The token then works until the copies are merged, or for good if the revocation lies in a damaged part of the only log that has it. `TokenHistoryTest` has the first as a known issue, and `TokenLedgerTest` the last.
+A whole data folder of 0.5.0 that is put back looks like an upgrade, and keeps its tokens too. `TokensTest` has that as a known issue, with a folder whose marks it removes.
 
 ## Open requests
 

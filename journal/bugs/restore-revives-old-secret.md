@@ -8,3 +8,4 @@ Case `restore-revives-old-secret`. Found by a tester, which was a model.
 - **Test:** None of its own: `ForeignCopyTest` starts copies under a new secret. The new steps were run once on real processes.
 - **Cost:** None known.
 - **What failed, or is left:** The program cannot stop an operator who puts the old file back. With every data folder emptied, nothing is left that has heard of the newer secret.
+  `TokensTest.noOldSecretReturnsWithTheConnectionFileOfABackup` has that as a known issue.

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -24,7 +25,9 @@ import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.ReservedPorts;
 
@@ -125,6 +128,61 @@ class TokensTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "a whole data folder without marks looks like one that is being upgraded",
+            failsWith = "[the reply to the revoked token] expected: 401 but was: 200")
+    void noRevokedTokenReturnsWithAWholeDataFolderOfAnEarlierRelease() throws Exception {
+        int port = ReservedPorts.take(2);
+        Path data = folder.resolve("cluster/node-1");
+        CommandRun.clusterUp(folder, 1, port).expect(0);
+        run("token", "create", "ada", "-o", "./ada.json", OPERATOR).expect(0);
+        ClusterFile ada = ClusterFile.read(folder.resolve("ada.json"));
+        stop();
+        CommandRun.launch(folder, "cp", "-a", data, "backup").expect(0);
+        // Release 0.5.0 wrote neither of these.
+        for (String mark : List.of("birthmark-*", "catalog-has-marks")) {
+            CommandRun.launch(folder, "find", "backup", "-name", mark, "-delete")
+                    .expect(0);
+        }
+        CommandRun.clusterUp(folder, 1, port).expect(0);
+        run("token", "revoke", "ada", OPERATOR).expect(0);
+        stop();
+
+        Folders.deleteIfExists(data);
+        Files.move(folder.resolve("backup"), data);
+        CommandRun.clusterUp(folder, 1, port).expect(0);
+
+        assertThat(listJobs(ada)).as("the reply to the revoked token").isEqualTo(401);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "after a restore, nothing is left that has heard of the newer secret",
+            failsWith = "[the reply to the old secret after the restore] expected: 401 but was: 200")
+    void noOldSecretReturnsWithTheConnectionFileOfABackup() throws Exception {
+        int port = ReservedPorts.take(2);
+        Path data = folder.resolve("cluster/node-1");
+        Path connection = folder.resolve("cluster/cluster.json");
+        CommandRun.clusterUp(folder, 1, port).expect(0);
+        stop();
+        ClusterFile old = ClusterFile.read(connection);
+        CommandRun.launch(folder, "cp", "-a", data.resolve("catalog"), "backup").expect(0);
+        ClusterFile.create(old.catalog()).write(connection);
+        CommandRun.clusterUp(folder, 1, port).expect(0);
+        assertThat(listJobs(old)).isEqualTo(401);
+        stop();
+
+        Folders.deleteIfExists(data);
+        Files.move(folder.resolve("backup"), Files.createDirectory(data).resolve("catalog"));
+        old.write(connection);
+        CommandRun.clusterUp(folder, 1, port).expect(0);
+
+        assertThat(listJobs(old))
+                .as("the reply to the old secret after the restore")
+                .isEqualTo(401);
+    }
+
+    @Test
     void aCommandThatLosesTheClusterSaysNothingFalseOfItsJob() throws Exception {
         Files.writeString(folder.resolve("endless.tnces"), Models.GROWS_BEHIND_TESTS_FOR_ZERO);
         CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
@@ -172,6 +230,14 @@ class TokensTest {
         String renamed = "token.Ym9i" + token.substring(token.lastIndexOf('.'));
         assertThat(Token.parse(renamed).map(Token::owner)).hasValue("bob");
         assertThat(send(member, "/", renamed, null)).isEqualTo(401);
+    }
+
+    private static int listJobs(ClusterFile connection) {
+        return send(
+                connection.catalog().getFirst(),
+                "/api/v1/jobs",
+                connection.credentials().secret(),
+                null);
     }
 
     /** Gives the token as a browser does, or with a body as a program does. Returns the status. */

@@ -1,21 +1,31 @@
 package org.reachline.cluster.jobs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.leftover.LocalPagedTable;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.FingerprintPage;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.ValuePage;
+import org.reachline.catalog.raft.Salvage;
 import org.reachline.cluster.leader.TokenRequestHandler;
 import org.reachline.cluster.protocol.TokenService;
+import org.reachline.testing.KnownIssue;
 
 @Timeout(120)
 class TokenLedgerTest {
@@ -89,6 +99,44 @@ class TokenLedgerTest {
             assertThat(List.of("before", "after"))
                     .filteredOn(catalog.tokens::admits)
                     .containsExactly("after");
+        }
+    }
+
+    @Test
+    void aRevocationBehindAHoleOfAMergedLogCounts() throws IOException {
+        assertThat(admittedAfterMergingALogDamagedAt("grant/earlier")).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "nothing shows that a damaged entry of a log was a revocation",
+            failsWith = "Expecting empty but was: [\"revoked\"]")
+    void aRevocationInAHoleOfAMergedLogCounts() throws IOException {
+        assertThat(admittedAfterMergingALogDamagedAt(TokenLedger.REVOCATION)).isEmpty();
+    }
+
+    private List<String> admittedAfterMergingALogDamagedAt(String key) throws IOException {
+        Path folder = root.resolve("revoking");
+        try (TestLedger revoking = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
+            revoking.tokens.add("ada", "revoked").join();
+            revoking.tokens.add("bob", "earlier").join();
+            revoking.tokens.revoke("ada", "1").join();
+            revoking.tokens.add("bob", "later").join();
+        }
+        Copy copy = new CatalogFolder(folder).current().getFirst();
+        int holes = 0;
+        for (Path file : MoreFiles.fileTraverser().breadthFirst(copy.log())) {
+            String content = Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1) : "";
+            if (content.contains(key)) {
+                Files.writeString(file, content.replace(key, "?".repeat(key.length())), ISO_8859_1);
+                holes++;
+            }
+        }
+        assertThat(holes).isOne();
+        try (TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
+            unaware.tokens.add("ada", "revoked").join();
+            unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
+            return Stream.of("revoked").filter(unaware.tokens::admits).toList();
         }
     }
 

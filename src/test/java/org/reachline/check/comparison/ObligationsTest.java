@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.RevisionComparison.Growth;
 import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.testing.KnownIssue;
 
 /** A revision passes if each of the old model's claims is still checked in its context, and only then. */
 final class ObligationsTest {
@@ -170,6 +171,25 @@ final class ObligationsTest {
                 text.formatted(""),
                 text.formatted("place stuck  anytime transition jam : busy -> stuck") + limp,
                 UNWATCHED.formatted("works", "A"));
+    }
+
+    @Test
+    @KnownIssue(because = "no escape from a CTL formula is recorded", failsWith = "the verdict on the hidden jam")
+    void aJamMayNotBeHandedToAModeWithoutItsFormula() {
+        String text = PRESS
+                + "configuration A { instance press : Press(3)  property sound : AG (press.idle or press.busy) }  initial A\n";
+        String old = text.formatted("");
+        String jamming = text.formatted(
+                "place stuck  transition jam : busy[3, 3] -> stuck  transition clear : stuck[1, 1] -> idle");
+        String hidden = jamming + """
+                configuration B { instance press : Press(3) }
+                urgent switch close : A -> B when press.busy keep all  urgent switch open : B -> A when press.idle keep all
+                """;
+
+        assertThat(gate.verdict(old, jamming)).isEqualTo(Verdict.NEW);
+        assertThat(gate.verdict(old, hidden))
+                .as("the verdict on the hidden jam")
+                .isIn(Verdict.NEW, Verdict.UNSURE);
     }
 
     @Test

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.testing.KnownIssue;
 
 class UpgradeMarksTest {
     @ParameterizedTest
@@ -28,5 +30,21 @@ class UpgradeMarksTest {
             UpgradeMarks.note(lock, catalog);
             assertThat(new Birthmark(copy).isGenuine()).isEqualTo(believed);
         }
+    }
+
+    @Test
+    @KnownIssue(because = "a move keeps the mark genuine", failsWith = "the restored copy is believed")
+    void aCopyThatIsMovedIntoAnEmptyDataFolderIsNotBelieved(@TempDir Path folder) throws IOException {
+        Copy original = new Copy(folder.resolve("backup/1"));
+        Files.createDirectories(original.log());
+        new Birthmark(original).renew();
+        Path data = Files.createDirectory(folder.resolve("data"));
+        Path catalog = Files.move(folder.resolve("backup"), data.resolve("catalog"));
+
+        UpgradeMarks.note(data.resolve("lock"), catalog);
+
+        assertThat(new Birthmark(new Copy(catalog.resolve("1"))).isGenuine())
+                .as("the restored copy is believed")
+                .isFalse();
     }
 }

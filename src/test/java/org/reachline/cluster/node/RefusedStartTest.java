@@ -1,0 +1,42 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.disk.Birthmark;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
+
+class RefusedStartTest {
+    /** Forming takes the lock as a start does, and needs no port. */
+    @Test
+    @KnownIssue(because = "the upgrade is noted before the lock is taken", failsWith = "the copy is believed")
+    void aRefusedStartDoesNotUseUpTheUpgrade(@TempDir Path data) throws IOException {
+        Path lock = data.resolve("lock");
+        ClusterFile cluster = ClusterFile.create(List.of(new Peer("n1", "127.0.0.1", 7400, "rack")));
+        try (FileChannel earlierRelease = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock _ = earlierRelease.lock()) {
+            assertThatThrownBy(() -> Node.formCatalog(cluster, data)).isInstanceOf(OverlappingFileLockException.class);
+        }
+        Copy ofItsNextStart = new Copy(data.resolve("catalog/2"));
+        Files.createDirectories(ofItsNextStart.log());
+
+        UpgradeMarks.note(lock, data.resolve("catalog"));
+
+        assertThat(new Birthmark(ofItsNextStart).isGenuine())
+                .as("the copy is believed")
+                .isTrue();
+    }
+}

@@ -7,4 +7,4 @@ Case `core1-response-across-free-modes-crawls`. Found by a tester, which is a mo
 - **Fix:** Once a wait has taken a second exit, the waits behind all are asked in one round.
 - **Test:** `ExchangedClaimsTest.aWaitThatCanTakeEveryExitCostsAFewTasksForEachMode`. The case takes 21 s on a loaded machine.
 - **Cost:** A line behind an exit that no wait takes may be searched once more.
-- **What failed, or was guessed wrongly:** Only waits that end in the next task are timed so. To follow all exits would take an unrelated way back for a circle. Longer waits still cost a search for each exit.
+- **What failed, or was guessed wrongly:** Only waits that end in the next task are timed so. To follow all exits would take an unrelated way back for a circle. For longer waits, see `breakeng-response-through-changeovers-crawls`.

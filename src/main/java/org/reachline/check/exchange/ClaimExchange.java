@@ -20,12 +20,16 @@ public final class ClaimExchange {
     /** Answers that pass from task to task take a round for each. Past this many, one search of the whole graph is quicker. */
     private static final int MOST_ROUNDS = 128;
 
+    /** So it is once the tasks have been searched this often for each entry, with other times behind their exits. */
+    private static final int MOST_SEARCHES_PER_ENTRY = 4;
+
     private final Model model;
     private final Claim claim;
     private final EntryTruths beforehand;
     private final List<TaskQuestion> firstQuestions;
     private final boolean foldable;
     private int rounds;
+    private long searchesWithSinks;
 
     /**
      * How far the answers so far go.
@@ -61,10 +65,15 @@ public final class ClaimExchange {
 
     /** Takes the regions that are entered, nearest first, and the answers so far. */
     public Standing judge(List<TaskRegion> entered, Map<TaskQuestion, Verdict> known) {
+        long entries =
+                entered.stream().mapToLong(region -> region.entries().size()).sum();
         if (foldable && rounds++ < MOST_ROUNDS) {
             Inquiry inquiry = new Inquiry(model, entered, known);
             Verdict verdict = judge(new EntryTruths(inquiry, claim.scope(), beforehand));
-            if (!inquiry.needsWholeGraph()) {
+            searchesWithSinks += inquiry.open().stream()
+                    .filter(question -> !question.setting().sinks().isEmpty())
+                    .count();
+            if (!inquiry.needsWholeGraph() && searchesWithSinks <= MOST_SEARCHES_PER_ENTRY * entries) {
                 return new Standing(verdict, inquiry.open());
             }
         }

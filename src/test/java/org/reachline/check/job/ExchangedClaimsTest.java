@@ -161,6 +161,30 @@ final class ExchangedClaimsTest {
     }
 
     @Test
+    void aWaitThroughAnyOfManyChangeoversCostsAFewTasksForEachMode() {
+        int recipes = 20;
+        StringBuilder text = new StringBuilder("""
+                module Station(n) { place idle = 1, busy, done  transition start : idle[1, 2] -> busy
+                  transition finish : busy[n, inf] -> done  transition clear : done[1, inf] -> idle }
+                module Setup { place begun = 1, over  transition finish : begun[2, inf] -> over }
+                initial M0  property p : s.done leads to s.busy within 9
+                """);
+        for (int from = 0; from < recipes; from++) {
+            text.append("""
+                    configuration M%1$d { instance s : Station(%1$d + 1) }  configuration C%1$d { instance c : Setup }
+                    urgent switch ready%1$d : C%1$d -> M%1$d when c.over
+                    """.formatted(from));
+            for (int to = 0; to < recipes; to++) {
+                text.append("switch s%1$d_%2$d : M%1$d -> C%2$d when s.done\n".formatted(from, to));
+            }
+        }
+
+        assertThat(checkPlainly(ModelReader.parse(Models.sources(text.toString())), 0)
+                        .size())
+                .isLessThanOrEqualTo(7 * 2 * recipes);
+    }
+
+    @Test
     void aWaitMayPassThroughOverAThousandTasks() {
         int length = 1_400;
         StringBuilder text = new StringBuilder("""

@@ -13,6 +13,6 @@ One had all verdicts after 60 s and then sought traces, with a new start in fine
 
 **Left.** The last two runs were not watched to their end. The sweep still skips the range.
 
-**Counted later.** On one thread, the search wrote about 12,000 files in 5,000 KiB and 18,000 in 4,096 KiB. In 2,500 KiB it started again twice, and had not ended after 360,000 files.
+**Counted later.** On one thread, the search wrote about 12,000 files in 5,000 KiB and 18,000 in 4,096 KiB. In 2,500 KiB it started again twice, and had not ended after 600,000 files and 13 minutes on a busy machine.
 On three threads it said "out of memory" there after 180,000. So it is not known to end.
 `LocalExplorerTest.halfTheMemoryTakesAtMostTwiceTheFilesToJudgeOrGiveUp` counts the files, and is a known issue.

@@ -141,6 +141,33 @@ final class LongCyclesTest {
                 .allSatisfy(verdict -> assertThat(verdict.trace().moves()).hasSizeBetween(1, 100));
     }
 
+    /** All stations can come round in 1,525 units. */
+    @Test
+    @KnownIssue(
+            because = "a loop is closed from at most 256 moves away, and each tick is a move",
+            failsWith = "the trace beside a scan cycle")
+    void aLoopBesideAScanCycleHasATrace() {
+        String line = """
+                module Station(d) { place a = 1, b, never  transition x : a[1, 2] -> b  transition y : b[d, d] -> a }
+                module Scan { place a = 1  transition tick : a[1, inf] -> a }
+                configuration A { instance r0 : Station(60)  instance r1 : Station(100)  instance r2 : Station(126) %s }
+                property p : AF r0.never
+                """;
+        Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
+        for (String scan : List.of("", "instance scan : Scan")) {
+            List<Verdict> verdicts = composer.compose(task(line.formatted(scan)), _ -> {})
+                    .outcome()
+                    .verdicts();
+
+            assertThat(verdicts)
+                    .filteredOn(verdict -> !verdict.holds())
+                    .singleElement()
+                    .satisfies(verdict -> assertThat(verdict.trace().moves())
+                            .as(scan.isEmpty() ? "the plain trace" : "the trace beside a scan cycle")
+                            .isNotEmpty());
+        }
+    }
+
     private List<Verdict> assertRightByAllMethods(Task original) {
         byte[] bytes = CanonicalTask.of(original).bytes();
         Task task = CanonicalTask.decode(bytes);

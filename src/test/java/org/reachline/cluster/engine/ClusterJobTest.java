@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** No task here is ever answered. */
@@ -40,6 +44,7 @@ class ClusterJobTest {
     private final DriverThreads threads = new DriverThreads(1);
     private final Stopwatch leaderless = Stopwatch.createUnstarted();
     private Runnable onAsking = () -> {};
+    private Function<Consumer<Throwable>, Executor> steps = threads::forNextJob;
     private Planner planner;
 
     @BeforeEach
@@ -60,6 +65,16 @@ class ClusterJobTest {
         assertThat(driver.ending()).succeedsWithin(Duration.ofMinutes(1));
         assertThat(((Result.Unanswered) driver.ending().join().result().unpack(Result.class)).error())
                 .isEqualTo("the time limit of 3600 s has passed");
+    }
+
+    @Test
+    @KnownIssue(because = "the limit is only watched once the model is read", failsWith = "the overdue job's ending")
+    void anOverdueJobEndsThoughItsNodeIsTooBusyToReadItAgain() {
+        steps = _ -> _ -> {};
+
+        Engine.Driver driver = drive(ring(1), Duration.ofMillis(HOUR_MILLIS));
+
+        assertThat(driver.ending()).as("the overdue job's ending").succeedsWithin(Duration.ofSeconds(5));
     }
 
     @Test
@@ -119,7 +134,7 @@ class ClusterJobTest {
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, HOUR_MILLIS, false);
         JobSpec spec = JobSpec.of(new Submission("key", "ann", "model", sources, limited));
         ClusterRunner runner = new ClusterRunner(spec.id(), new Unanswered(), planner, Runnable::run);
-        return new ClusterJob(spec, spent, runner, threads::forNextJob).start(Duration.ZERO);
+        return new ClusterJob(spec, spent, runner, steps).start(Duration.ZERO);
     }
 
     private final class Unanswered implements Engine.TaskRequests {

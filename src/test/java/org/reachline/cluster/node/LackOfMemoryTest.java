@@ -14,6 +14,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {
@@ -270,6 +271,24 @@ class LackOfMemoryTest {
         assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients).allMatch(each -> each.result().status() == Status.COMPLETE);
+    }
+
+    @Test
+    @KnownIssue(because = "short jobs enter closed nodes, and so excuse every try", failsWith = "the task is given up")
+    void aTaskThatFitsNowhereIsGivenUpBesideAStreamOfShortJobs() {
+        Simulation cluster = Simulation.settled(1);
+        SimulatedClient client = cluster.submit(
+                "ann", spread(0), List.of(SimulatedTask.of(0, 2e9).withBytesPerState(300)));
+        for (int job = 1; job <= 300 && !client.done(); job++) {
+            cluster.submit(
+                    "owner-" + job,
+                    spread(0),
+                    List.of(SimulatedTask.of(job, 4e5).withBytesPerState(1_500)));
+            cluster.time.pass(3_000);
+        }
+
+        assertThat(client.done()).as("the task is given up").isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.FAILED);
     }
 
     @Test

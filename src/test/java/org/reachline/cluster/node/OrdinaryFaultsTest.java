@@ -12,6 +12,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** Shutdowns, restarts and bad nodes hold up no job, and what is held for a reason keeps its limits and gets its nodes back. */
 class OrdinaryFaultsTest {
@@ -186,14 +187,7 @@ class OrdinaryFaultsTest {
         Simulation cluster = Simulation.settled(6);
         submitWide(cluster, 0);
         SimulatedAttempt wide = cluster.attempts.getLast();
-        cluster.time.pass(3_000);
-        assertThat(wide.group.cores()).isEqualTo(6);
-        cluster.submit("bob", options(5, 0), List.of(SimulatedTask.of(1, 1e9)));
-        assertThat(cluster.time.runUntil(() -> wide.group.cores() == 1, 20_000)).isTrue();
-        SimulatedNode leaver = cluster.nodes.reversed().stream()
-                .filter(node -> !wide.group.members().contains(node.life()))
-                .findFirst()
-                .orElseThrow();
+        SimulatedNode leaver = takeANodeFrom(wide, cluster);
         if (newLeaderBefore) {
             cluster.catalog.elect(cluster.members.get(1));
             cluster.time.pass(8_000);
@@ -207,6 +201,36 @@ class OrdinaryFaultsTest {
 
         assertThat(wide.lostLeavers).containsExactly(leaver.peer);
         assertThat(wide.running()).isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a new leader cannot tell that a node has restarted",
+            failsWith = "the losses that it is told of")
+    void aTaskIsToldOfANodeThatItHasLeftAndThatRestartsDuringATakeover() {
+        Simulation cluster = Simulation.settled(6);
+        submitWide(cluster, 0);
+        SimulatedAttempt wide = cluster.attempts.getLast();
+        SimulatedNode leaver = takeANodeFrom(wide, cluster);
+
+        cluster.catalog.crash(cluster.catalog.leader());
+        leaver.restart();
+        cluster.catalog.elect(cluster.members.get(1));
+        cluster.time.pass(8_000);
+
+        assertThat(wide.running()).isTrue();
+        assertThat(wide.lostLeavers).as("the losses that it is told of").contains(leaver.peer);
+    }
+
+    @Test
+    void aMemberStandsInForWorkersThatCrashUnderLoad() {
+        assertATaskEndsBesideFrailWorkers(Simulation.settled(3));
+    }
+
+    @Test
+    @KnownIssue(because = "a catalog of one member lends none", failsWith = "the job ends")
+    void aTaskDoesWithoutCrashingWorkersThoughNoMemberCanBeSpared() {
+        assertATaskEndsBesideFrailWorkers(Simulation.settled(1));
     }
 
     @Test
@@ -240,6 +264,34 @@ class OrdinaryFaultsTest {
                 .filteredOn(SimulatedAttempt::running)
                 .singleElement()
                 .matches(attempt -> attempt.task.entered());
+    }
+
+    private static void assertATaskEndsBesideFrailWorkers(Simulation cluster) {
+        IntStream.of(3, 4).forEach(id -> cluster.addNode(new Peer("frail-" + id, "host", id, "rack-" + id), 2));
+        cluster.time.pass(3_000);
+        SimulatedClient client = cluster.submit("ann", options(0, 0), List.of(SimulatedTask.composition(0, 100)));
+        for (int look = 0; look < 200 && !client.done(); look++) {
+            cluster.time.pass(10_000);
+            SimulatedNode busy = coordinator(cluster);
+            if (cluster.attempts.getLast().running() && !cluster.members.contains(busy.peer)) {
+                busy.restart();
+            }
+        }
+
+        assertThat(client.done()).as("the job ends").isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSizeGreaterThan(2);
+    }
+
+    private static SimulatedNode takeANodeFrom(SimulatedAttempt wide, Simulation cluster) {
+        cluster.time.pass(3_000);
+        assertThat(wide.group.cores()).isEqualTo(6);
+        cluster.submit("bob", options(5, 0), List.of(SimulatedTask.of(1, 1e9)));
+        assertThat(cluster.time.runUntil(() -> wide.group.cores() == 1, 20_000)).isTrue();
+        return cluster.nodes.reversed().stream()
+                .filter(node -> !wide.group.members().contains(node.life()))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void submitWide(Simulation cluster, int spread) {

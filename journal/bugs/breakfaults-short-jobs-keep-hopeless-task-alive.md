@@ -1,0 +1,11 @@
+# Short jobs keep a task that fits nowhere from ending
+
+Case `breakfaults-short-jobs-keep-hopeless-task-alive`. **It is open.**
+
+- **Found by** a tester that is a model, who tried to break the fix for a task that failed beside large neighbours. That fix caused it.
+- **Shows as** a job that runs out of memory again and again, while other owners submit short searches. On a real node it was still running after 12 tries.
+  Release 0.5.0 fails it after 8, and alone it fails after 2.
+- **Cause.** A try costs nothing if another task held a sixteenth of the memory at any moment. Closing the nodes should bring a try without one,
+  but guests of the express lane still come, and count as such tasks.
+- **Fix.** None yet.
+- **Test.** `LackOfMemoryTest.aTaskThatFitsNowhereIsGivenUpBesideAStreamOfShortJobs`, an expected failure.

@@ -38,6 +38,17 @@ and edit an instance under `live`. These nights add no modes, so they say nothin
 - Comparing all modules around an edited one at full depth did not end on an unused module of 2^29 instances. Now only edited modules are entered.
 - The seeded test first called a switch that restarts the press a way to hide its overflow. That mends the fault, and may pass.
 
+## Edits that take paths away
+
+The rules on `fair`, `rare` and urgent switches still listed harmful edits, and testers broke them twice. Now they list what is shown to be harmless.
+
+- **A line** is accepted if all that it reaches is unchanged, or if no claim about paths is within that reach. `AssumptionReach` says how far that is.
+- **An urgent switch** is accepted if it is old and all instances behind its guard are unchanged, if it restarts all that is wired to what is watched, or if the claim binds
+  where it leads. Only the first will do for a CTL formula about more than single states.
+
+The price is that an edit of anything wired to a `fair` or `rare` transition is unsure, if a claim about paths reads that part.
+The first draft also blamed a later deadline of a `fair` transition, which `gate-unbounded-time-not-grown` expects to pass as a grown value. That deadline is left out of the digest.
+
 ## What still passes
 
 An edit of the plant under which the old claims truly hold, however odd: a new place that takes over the name of a watched one, or a transition that swallows a required event.

@@ -4,16 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Transition;
+import org.reachline.model.Transition.Take;
 import org.reachline.model.language.text.Assumption;
 
 /** One configuration with the {@code fair} and {@code rare} lines that count in it. Immutable. */
@@ -44,24 +44,38 @@ final class AssumedNet {
     }
 
     /** Whether nothing can make a rare transition fire, or keep a fair one from firing when it can. */
-    boolean isAboutAChoice(Assumption line) {
+    private boolean isAboutAChoice(Assumption line) {
         Transition transition = net.transitions().get(requireNonNull(lines.get(line)));
         return line.isRare() ? transition.anytime() : transition.spontaneous();
     }
 
-    /** Returns the places and transitions of others that the instance of a line's transition reads. */
-    Set<String> sourcesOf(Assumption line) {
-        String path = line.path().substring(0, line.path().lastIndexOf('.'));
-        return requireNonNull(instances.get(path)).transitions().stream()
-                .map(net.transitions()::get)
-                .flatMap(transition -> Stream.concat(
-                        transition
-                                .testedPlaces()
-                                .mapToObj(place -> net.places().get(place).name()),
-                        transition.triggers().stream()
-                                .flatMap(List::stream)
-                                .map(driver -> net.transitions().get(driver).name())))
-                .filter(name -> !name.startsWith(path + "."))
-                .collect(Collectors.toSet());
+    /**
+     * Returns the net without the moments at which its fair choices fall due. Such a line says that the step is taken at last,
+     * whenever that is.
+     */
+    Configuration withoutFairDeadlines() {
+        List<Transition> transitions = new ArrayList<>(net.transitions());
+        lines.forEach((line, index) -> {
+            if (onlyChoose && !line.isRare()) {
+                transitions.set(index, withoutDeadline(transitions.get(index)));
+            }
+        });
+        return new Configuration(
+                net.name(), net.places(), transitions, net.invariants(), net.instances(), net.location());
+    }
+
+    private static Transition withoutDeadline(Transition step) {
+        List<Take> takes = step.takes().stream()
+                .map(take -> new Take(take.place(), take.weight(), take.earliest(), Take.INFINITY))
+                .toList();
+        return new Transition(
+                step.name(),
+                takes,
+                step.puts(),
+                step.guard(),
+                step.triggers(),
+                step.needsAllTriggers(),
+                step.anytime(),
+                step.location());
     }
 }

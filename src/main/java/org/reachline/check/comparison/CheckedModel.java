@@ -38,6 +38,7 @@ final class CheckedModel {
     private final Map<String, Integer> indexes = new LinkedHashMap<>();
     private final ListMultimap<Integer, Switch> switches = ArrayListMultimap.create();
     private final Map<Integer, NetDigests> digests = new HashMap<>();
+    private final Map<Integer, Wiring> wirings = new HashMap<>();
     private final ListMultimap<String, Assumption> assumptions;
     private final Map<String, AssumedNet> assumed = new HashMap<>();
     private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
@@ -70,6 +71,18 @@ final class CheckedModel {
     /** Returns the switches from and to a configuration. */
     List<Switch> switchesAt(int configuration) {
         return switches.get(configuration);
+    }
+
+    Stream<Switch> switchesFrom(int configuration) {
+        return switchesAt(configuration).stream().filter(change -> change.source() == configuration);
+    }
+
+    Stream<Switch> urgentFrom(int configuration) {
+        return switchesFrom(configuration).filter(Switch::urgent);
+    }
+
+    Wiring wiring(int configuration) {
+        return wirings.computeIfAbsent(configuration, index -> new Wiring(nets().get(index), digests(index)));
     }
 
     NetDigests digests(int configuration) {

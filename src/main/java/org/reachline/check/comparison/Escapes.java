@@ -1,40 +1,93 @@
 package org.reachline.check.comparison;
 
+import static org.reachline.check.comparison.NetDigests.inAnyOrder;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.HashCode;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.reachline.model.ClaimScope;
+import org.reachline.check.comparison.Obligation.Extent;
+import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Switch;
 
 /**
- * The urgent switches by which what a local property watches is taken, as it is, to a configuration without the property: at once,
- * or by further such switches. A jam or a slow response goes on there, and nobody sees it.
- *
- * @param guards see {@link NetDigests#conjuncts}
+ * The urgent switches that may take paths from an obligation of one configuration. Time stops while one is open, so the obligation
+ * does not see what would have come next. Each counts unless it is shown to be harmless, and a revision may have only those of the
+ * old model, with the same {@link Wiring#opening}.
  */
-record Escapes(List<Set<HashCode>> guards) implements Obligation.Extent {
-    /** @param takesAlong whether a switch keeps all that is watched, while the property still asks something of it */
-    static Escapes from(CheckedModel side, int configuration, ClaimScope scope, Predicate<Switch> takesAlong) {
-        IntFunction<Stream<Switch>> ways = index -> side.switchesAt(index).stream()
-                .filter(change ->
-                        change.source() == index && change.urgent() && scope.covers(index) && takesAlong.test(change));
-        Traverser<Integer> onward = Traverser.<Integer>forGraph(
-                index -> ways.apply(index).map(Switch::target).toList());
-        return new Escapes(ways.apply(configuration)
-                .filter(change ->
-                        Streams.stream(onward.breadthFirst(change.target())).anyMatch(index -> !scope.covers(index)))
-                .map(change -> side.digests(configuration).conjuncts(change.guard()))
-                .toList());
+final class Escapes implements Extent {
+    private final Extent asked;
+
+    /** Is put off, since it needs the obligations of all configurations. */
+    private final Supplier<List<Set<HashCode>>> openings;
+
+    private Escapes(Extent asked, Supplier<Stream<Set<HashCode>>> openings) {
+        this.asked = asked;
+        this.openings = Suppliers.memoize(() -> openings.get().toList());
+    }
+
+    /** For a formula about whole paths. No other configuration can take it up halfway, so no urgent switch is harmless. */
+    static Obligation fromPaths(CheckedModel side, Obligation claim) {
+        int index = side.indexOf(claim.where());
+        return claim.as(
+                Kind.PATHS,
+                new Escapes(
+                        claim.extent(),
+                        () -> side.urgentFrom(index)
+                                .map(change -> side.wiring(index).opening(change))));
+    }
+
+    /**
+     * For an obligation that another configuration can take up. A switch is harmless if it restarts all that is wired to what is
+     * watched, or if the obligation binds wherever urgent switches take that.
+     *
+     * @param mayTakeUp whether a configuration that has the same obligation goes on where this one stops
+     */
+    static Obligation fromWatch(CheckedModel side, Obligation claim, Kind kind, IntPredicate mayTakeUp) {
+        return claim.as(kind, new Escapes(claim.extent(), new Watch(side, claim, mayTakeUp)::escapes));
+    }
+
+    private record Watch(CheckedModel side, Obligation claim, IntPredicate mayTakeUp) {
+        Stream<Set<HashCode>> escapes() {
+            Traverser<Integer> onward = Traverser.<Integer>forGraph(
+                    index -> waysFrom(index).map(Switch::target).toList());
+            return waysFrom(side.indexOf(claim.where()))
+                    .filter(change -> !Streams.stream(onward.breadthFirst(change.target()))
+                            .allMatch(this::goesOnIn))
+                    .map(change -> Sets.union(
+                            side.wiring(change.source()).opening(change),
+                            Set.of(inAnyOrder("keeps", takenAlong(change).map(NetDigests::digest)))));
+        }
+
+        private Stream<Switch> waysFrom(int configuration) {
+            return side.urgentFrom(configuration)
+                    .filter(change -> takenAlong(change).findAny().isPresent());
+        }
+
+        private Stream<String> takenAlong(Switch change) {
+            Wiring wiring = side.wiring(change.source());
+            return wiring.keptBy(change)
+                    .filter(wiring.joinedTo(claim.reads().stream().map(Wiring::ownerOf))::contains);
+        }
+
+        private boolean goesOnIn(int configuration) {
+            return mayTakeUp.test(configuration)
+                    && side.obligations()
+                            .covers(claim, side.nets().get(configuration).name());
+        }
     }
 
     @Override
-    public boolean covers(Obligation.Extent other) {
+    public boolean covers(Extent other) {
         return other instanceof Escapes old
-                && guards.stream().allMatch(guard -> old.guards.stream().anyMatch(guard::containsAll));
+                && asked.covers(old.asked)
+                && openings.get().stream()
+                        .allMatch(own -> old.openings.get().stream().anyMatch(own::containsAll));
     }
 }

@@ -104,7 +104,7 @@ final class NetDigests {
                 : Set.of(of(formula));
     }
 
-    private static HashCode inAnyOrder(String operator, Stream<HashCode> operands) {
+    static HashCode inAnyOrder(String operator, Stream<HashCode> operands) {
         return digest(
                 operator,
                 Hashing.combineUnordered(

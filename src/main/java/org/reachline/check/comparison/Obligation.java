@@ -35,8 +35,11 @@ record Obligation(
         LIVE_ANYWHERE("property %s is met by other transitions in a further configuration"),
         WAIT("a switch may end the wait of property %s sooner"),
         WATCH("an urgent switch leads away from property %s, and keeps what it watches,"),
+        PATHS("an urgent switch may take paths from property %s"),
         INVARIANT("invariant %s is %s"),
         REQUIRED_EVENT("required event %s is %s"),
+        INVARIANT_WATCH("an urgent switch leads away from invariant %s, and keeps what it watches,"),
+        EVENT_WATCH("an urgent switch leads away from required event %s, and keeps what it watches,"),
         OF_MODULE("%s is %s"),
         DENIED("%s is no longer denied"),
         NOT_ALLOWED("%s is now allowed");
@@ -52,6 +55,7 @@ record Obligation(
         boolean isInherited() {
             return switch (this) {
                 case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, WATCH, INVARIANT, REQUIRED_EVENT -> true;
+                case PATHS, INVARIANT_WATCH, EVENT_WATCH -> true;
                 case SETTING, LIVE_ANYWHERE, WAIT, OF_MODULE, DENIED, NOT_ALLOWED -> false;
             };
         }
@@ -69,6 +73,11 @@ record Obligation(
     /** For one that reads nothing. */
     Obligation(Kind kind, String name, HashCode meaning, String where) {
         this(kind, name, meaning, Extent.WHOLE, where, List.of(), null);
+    }
+
+    /** Returns a further obligation of the same claim. */
+    Obligation as(Kind otherKind, Extent otherExtent) {
+        return new Obligation(otherKind, name, meaning, otherExtent, where, reads, finding);
     }
 
     /** Says that a model lacks it. */

@@ -47,11 +47,18 @@ final class Obligations {
                                 setting("timing", timing.name().toLowerCase(Locale.ROOT)),
                                 setting("initial", nets.get(initial).name())),
                         new PropertyObligations(side).of(properties, outputReadings),
-                        nets.stream().flatMap(net -> invariants(net, side)),
+                        nets.stream()
+                                .flatMap(net -> invariants(net, side))
+                                .flatMap(one -> watched(one, Kind.INVARIANT_WATCH, side)),
                         requiredEvents.stream()
                                 .map(event -> required(
-                                        event, nets.get(event.configuration()).name()))));
+                                        event, nets.get(event.configuration()).name()))
+                                .flatMap(one -> watched(one, Kind.EVENT_WATCH, side))));
         };
+    }
+
+    private static Stream<Obligation> watched(Obligation claim, Kind kind, CheckedModel side) {
+        return Stream.of(claim, Escapes.fromWatch(side, claim, kind, _ -> true));
     }
 
     /** Either value of each can hide a fault: one that needs a path, or the lack of one. */

@@ -24,7 +24,6 @@ import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.OutputReading;
-import org.reachline.property.WaitCarrying;
 import org.reachline.semantics.warning.PropertyPlaces;
 
 /** Lists what a model's own properties oblige it to. {@link NewAssumptions} sees to their fairness. Use once. */
@@ -125,13 +124,9 @@ final class PropertyObligations {
         if (live.isPresent()) {
             LiveSteps steps = new LiveSteps(side, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
-            add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
-            Escapes escapes = Escapes.from(
-                    side,
-                    index,
-                    property.claim().scope(),
-                    change -> WaitCarrying.keepsAllRead(side.model(), change, live.get()));
-            add(Kind.WATCH, property, digest(property.spelling()), escapes, where, steps.names());
+            Obligation claim = add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
+            obligations.add(
+                    Escapes.fromWatch(side, claim, Kind.WATCH, property.claim().scope()::covers));
             return;
         }
         NetDigests digests = side.digests(index);
@@ -139,7 +134,11 @@ final class PropertyObligations {
         switch (property.claim()) {
             case Claim.Holds(StateFormula formula, StateFormula premise, var _) -> {
                 HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
-                add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
+                Obligation claim = add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
+                obligations.add(
+                        isAboutSingleStates(formula)
+                                ? Escapes.fromWatch(side, claim, Kind.WATCH, _ -> true)
+                                : Escapes.fromPaths(side, claim));
             }
             case Claim.LeadsTo(
                     StateFormula trigger,
@@ -149,19 +148,21 @@ final class PropertyObligations {
                     ClaimScope scope) -> {
                 HashCode meaning = digest("leads to", digests.of(trigger), digests.of(response));
                 Bounds bounds = new Bounds(least, limit);
-                add(Kind.PROPERTY, property, meaning, bounds, where, reads);
+                Obligation claim = add(Kind.PROPERTY, property, meaning, bounds, where, reads);
                 add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
-                Escapes escapes = Escapes.from(
-                        side,
-                        index,
-                        scope,
-                        change -> WaitCarrying.keepsAllRead(side.model(), change, trigger, response)
-                                && WaitRoutes.mayMeetWait(side, change, (Claim.LeadsTo) property.claim()));
-                add(Kind.WATCH, property, meaning, new Wait(bounds, escapes), where, reads);
+                obligations.add(Escapes.fromWatch(side, claim, Kind.WATCH, scope::covers));
             }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());
         }
+    }
+
+    /** Whether it is an {@code AG} of a condition on the marking, and so says no more than an invariant. */
+    private static boolean isAboutSingleStates(StateFormula formula) {
+        return formula
+                        instanceof
+                        StateFormula.Not(StateFormula.ExistsUntil(StateFormula through, StateFormula.Marking _))
+                && through.equals(StateFormula.truth());
     }
 
     private WaitRoutes routesOf(Property property, int configuration) {
@@ -176,9 +177,11 @@ final class PropertyObligations {
         return found;
     }
 
-    private void add(
+    private Obligation add(
             Kind kind, Property property, HashCode meaning, Extent extent, String where, Collection<String> reads) {
         Finding failure = new Finding(Counterexample.Kind.PROPERTY, property.name(), null, property.configuration());
-        obligations.add(new Obligation(kind, property.name(), meaning, extent, where, reads, failure));
+        Obligation added = new Obligation(kind, property.name(), meaning, extent, where, reads, failure);
+        obligations.add(added);
+        return added;
     }
 }

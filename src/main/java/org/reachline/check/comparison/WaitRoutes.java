@@ -32,7 +32,7 @@ final class WaitRoutes implements Obligation.Extent {
 
     private record Ends(String source, String target) {}
 
-    /** @param guard see {@link NetDigests#conjuncts} */
+    /** @param guard its {@link NetDigests#conjuncts}, or its {@link Wiring#opening} if it forces the wait to end */
     private record Route(Ends ends, Set<HashCode> guard, boolean urgent) {
         boolean isOpenOnlyWith(Route other) {
             return guard.containsAll(other.guard);
@@ -57,15 +57,18 @@ final class WaitRoutes implements Obligation.Extent {
             for (Switch change : side.switchesAt(index)) {
                 if (change.source() == index && mayMeetWait(side, change, claim)) {
                     Ends ends = new Ends(name, side.nets().get(change.target()).name());
-                    (WaitCarrying.carries(side.model(), change, claim) ? carrying : ending)
-                            .put(ends, new Route(ends, digests.conjuncts(change.guard()), change.urgent()));
+                    boolean carries = WaitCarrying.carries(side.model(), change, claim);
+                    Set<HashCode> guard = change.urgent() && !carries
+                            ? side.wiring(index).opening(change)
+                            : digests.conjuncts(change.guard());
+                    (carries ? carrying : ending).put(ends, new Route(ends, guard, change.urgent()));
                 }
             }
         }
     }
 
     /** A switch whose guard includes the response opens only when nothing waits. */
-    static boolean mayMeetWait(CheckedModel side, Switch change, Claim.LeadsTo claim) {
+    private static boolean mayMeetWait(CheckedModel side, Switch change, Claim.LeadsTo claim) {
         NetDigests digests = side.digests(change.source());
         return !(claim.response() instanceof StateFormula.Marking(List<Formula> formulas)
                 && digests.conjuncts(change.guard()).containsAll(digests.conjuncts(formulas.get(change.source()))));

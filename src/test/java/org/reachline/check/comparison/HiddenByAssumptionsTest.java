@@ -3,12 +3,12 @@ package org.reachline.check.comparison;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.RevisionComparison.Verdict;
-import org.reachline.testing.KnownIssue;
 
-/** An old {@code rare} line must not rule out a retry that is new and can fail for ever. */
+/** An old {@code fair} or {@code rare} line must not rule out a retry that is new and can fail for ever. */
 final class HiddenByAssumptionsTest {
     private static final String HIDDEN = "the verdict on the hidden retry";
 
@@ -30,7 +30,6 @@ final class HiddenByAssumptionsTest {
     private Path folder;
 
     @Test
-    @KnownIssue(because = "a line is accepted if its instance reads nothing of others", failsWith = HIDDEN)
     void aNewRareHornMayNotForceASwitch() {
         String old = GRIPPER + """
                 module Horn { place armed = 1  transition sound : armed[1, inf] -> armed  rare sound }
@@ -46,7 +45,6 @@ final class HiddenByAssumptionsTest {
     }
 
     @Test
-    @KnownIssue(because = "only what the alarm reads directly is compared", failsWith = HIDDEN)
     void aRareAlarmMayNotBeWiredToARetryThroughARelay() {
         assertEditHidesNoRetry(
                 WITH_ALARM.formatted("", "instance relay : Relay  connect relay.contact -> alarm.cause"),
@@ -55,9 +53,59 @@ final class HiddenByAssumptionsTest {
     }
 
     @Test
-    @KnownIssue(because = "whether the old line was about a free choice is not compared", failsWith = HIDDEN)
     void aRareAlarmMayNotBecomeForced() {
         assertEditHidesNoRetry(WITH_ALARM.formatted("anytime", "connect gripper.miss -> alarm.cause"), "anytime", "");
+    }
+
+    @Test
+    void aRareChoiceMayNotBeDrawnIntoARetry() {
+        String old = GRIPPER.replace(
+                        "transition ask", "anytime transition flicker : idle -> idle  rare flicker  transition ask")
+                + "configuration Line { instance gripper : Gripper  property grips : gripper.trying leads to gripper.done }";
+
+        assertThat(verdict(old, old.replace("idle -> idle", "trying -> missed")))
+                .isEqualTo(Verdict.UNSURE);
+    }
+
+    @Test
+    void aNewFairOperatorMayNotForceASwitch() {
+        String old = GRIPPER + """
+                module Hand { place ready = 1, tired  transition work : ready[1, 1] -> ready  anytime transition quit : ready -> tired  fair quit }
+                configuration Manual { instance hand : Hand }
+                configuration Auto { instance gripper : Gripper }
+                switch over : Auto -> Manual  switch resume : Manual -> Auto  initial Auto
+                property grips : gripper.trying leads to (gripper.done or in Manual)
+                """;
+
+        assertEditHidesNoRetry(
+                old,
+                ": Gripper }",
+                ": Gripper  instance hand : Hand }  urgent switch stop : Auto -> Manual when hand.tired");
+    }
+
+    @Test
+    void anInstanceThatIsNotWiredToAnAlarmMayBeEdited() {
+        for (String kind : List.of("", "anytime")) {
+            String old = WITH_ALARM.formatted(kind, "");
+
+            assertThat(verdict(old, old.replace("done[1, 1]", "done[2, 2]"))).isEqualTo(Verdict.NOTHING_NEW);
+        }
+    }
+
+    @Test
+    void aFurtherInstanceMayBringItsOwnFairLineAndProperty() {
+        String old =
+                GRIPPER.replace("transition ask", "fair grip  property grips : trying leads to done  transition ask")
+                        + "configuration Line { instance first : Gripper }";
+
+        assertThat(verdict(old, old.replace(": Gripper", ": Gripper  instance second : Gripper")))
+                .isEqualTo(Verdict.NOTHING_NEW);
+    }
+
+    private Verdict verdict(String old, String revised) {
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            return gate.verdict(old, revised);
+        }
     }
 
     private void assertEditHidesNoRetry(String old, String text, String replacement) {

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.RevisionComparison.Growth;
 import org.reachline.check.RevisionComparison.Verdict;
-import org.reachline.testing.KnownIssue;
 
 /** A revision passes if each of the old model's claims is still checked in its context, and only then. */
 final class ObligationsTest {
@@ -173,11 +172,14 @@ final class ObligationsTest {
                 UNWATCHED.formatted("works", "A"));
     }
 
-    @Test
-    @KnownIssue(because = "no escape from a CTL formula is recorded", failsWith = "the verdict on the hidden jam")
-    void aJamMayNotBeHandedToAModeWithoutItsFormula() {
-        String text = PRESS
-                + "configuration A { instance press : Press(3)  property sound : AG (press.idle or press.busy) }  initial A\n";
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            property sound : AG (press.idle or press.busy)
+            property sound : AG (press.busy implies AX press.idle)
+            invariant sound : press.idle or press.busy
+            """)
+    void aJamMayNotBeHandedToAModeWithoutItsFormula(String claim) {
+        String text = PRESS + "configuration A { instance press : Press(3)  " + claim + " }  initial A\n";
         String old = text.formatted("");
         String jamming = text.formatted(
                 "place stuck  transition jam : busy[3, 3] -> stuck  transition clear : stuck[1, 1] -> idle");
@@ -190,6 +192,34 @@ final class ObligationsTest {
         assertThat(gate.verdict(old, hidden))
                 .as("the verdict on the hidden jam")
                 .isIn(Verdict.NEW, Verdict.UNSURE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            invariant sound : press.idle or press.busy             |
+            property sound : AG (press.idle or press.busy)         |
+            property sound : AG (press.busy implies AX press.idle) | an urgent switch may take paths from property sound in A
+            """)
+    void anotherModeCanTakeUpOnlyAFormulaAboutSingleStates(String claim, String told) {
+        String old = PRESS.formatted("") + "configuration A { instance press : Press(3)  " + claim + " } initial A ";
+
+        expect(old, old + "configuration B extends A { }  urgent switch go : A -> B when press.busy keep all", told);
+    }
+
+    @Test
+    void anOldUrgentSwitchMayNotGainACause() {
+        String text = PRESS.formatted("") + """
+                module Relay { input condition coil  place open = 1, closed  transition pull : open -> closed when coil }
+                configuration A { instance press : Press(%d)  instance relay : Relay  %s  invariant sound : press.idle or press.busy }
+                configuration B { instance press : Press(3) }
+                urgent switch go : A -> B when relay.closed keep press  initial A
+                """;
+
+        expect(text.formatted(3, ""), text.formatted(2, ""), null);
+        expect(
+                text.formatted(3, ""),
+                text.formatted(3, "connect press.working -> relay.coil"),
+                "an urgent switch leads away from invariant sound, and keeps what it watches, in A");
     }
 
     @Test
@@ -216,7 +246,7 @@ final class ObligationsTest {
         expect(
                 text.formatted("", ""),
                 text.formatted(retry, added + " connect press.miss -> " + alarm + ".cause"),
-                "rare " + alarm + ".ring may rule out paths of further instances in A");
+                "rare " + alarm + ".ring may rule out further paths in A");
     }
 
     @Test

@@ -212,7 +212,7 @@ final class ObligationsTest {
                 module Relay { input condition coil  place open = 1, closed  transition pull : open -> closed when coil }
                 configuration A { instance press : Press(%d)  instance relay : Relay  %s  invariant sound : press.idle or press.busy }
                 configuration B { instance press : Press(3) }
-                urgent switch go : A -> B when relay.closed keep press  initial A
+                urgent switch go : A -> B when relay.closed keep press  switch service : A -> B  initial A
                 """;
 
         expect(text.formatted(3, ""), text.formatted(2, ""), null);

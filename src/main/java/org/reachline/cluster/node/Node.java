@@ -32,6 +32,7 @@ import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.worker.NodeWorker;
+import org.reachline.platform.store.Folders;
 import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
@@ -103,6 +104,7 @@ public final class Node implements AutoCloseable {
         cluster.credentials().requireOperator();
         try (FileChannel lock = lockFile(data)) {
             checkArgument(lock.tryLock() != null, "a node is running on %s; stop that node first", data);
+            noteUpgrade(data);
             CatalogMember.form(data.resolve(CATALOG_FOLDER), cluster.listing());
         }
     }
@@ -211,11 +213,18 @@ public final class Node implements AutoCloseable {
         if (own(lockFile(data)).tryLock() == null) {
             throw new IOException("another node is using " + data);
         }
+        noteUpgrade(data);
+    }
+
+    private static void noteUpgrade(Path data) {
+        UpgradeMarks.note(data.resolve(LOCK_FILE), data.resolve(CATALOG_FOLDER));
     }
 
     private static FileChannel lockFile(Path data) throws IOException {
         Files.createDirectories(data);
-        UpgradeMarks.note(data.resolve(LOCK_FILE), data.resolve(CATALOG_FOLDER));
+        if (!Folders.exists(data.resolve(LOCK_FILE))) {
+            noteUpgrade(data);
+        }
         return FileChannel.open(data.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 

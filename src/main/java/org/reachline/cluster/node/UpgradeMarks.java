@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
@@ -23,14 +22,16 @@ final class UpgradeMarks {
 
     private UpgradeMarks() {}
 
-    /** Is to be called before the lock's file is made, which every release has left in the data folder. */
+    /** Is to be called with the lock, or before its file is made. Every release has left that file in the data folder, so a copy in a folder without it was restored. */
     static void note(Path lock, Path catalog) {
         Path sign = lock.resolveSibling("catalog-has-marks");
         try {
             if (!Folders.exists(sign)) {
-                for (Copy copy : Folders.exists(lock) ? new CatalogFolder(catalog).current() : List.<Copy>of()) {
+                for (Copy copy : new CatalogFolder(catalog).current()) {
                     Birthmark mark = new Birthmark(copy);
-                    if (mark.isAbsent()) {
+                    if (!Folders.exists(lock)) {
+                        mark.revoke();
+                    } else if (mark.isAbsent()) {
                         mark.renew();
                     }
                 }

@@ -17,12 +17,10 @@ import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 class RefusedStartTest {
     /** Forming takes the lock as a start does, and needs no port. */
     @Test
-    @KnownIssue(because = "the upgrade is noted before the lock is taken", failsWith = "the copy is believed")
     void aRefusedStartDoesNotUseUpTheUpgrade(@TempDir Path data) throws IOException {
         Path lock = data.resolve("lock");
         ClusterFile cluster = ClusterFile.create(List.of(new Peer("n1", "127.0.0.1", 7400, "rack")));

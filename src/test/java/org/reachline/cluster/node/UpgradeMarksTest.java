@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.testing.KnownIssue;
 
 class UpgradeMarksTest {
     @ParameterizedTest
@@ -33,7 +32,6 @@ class UpgradeMarksTest {
     }
 
     @Test
-    @KnownIssue(because = "a move keeps the mark genuine", failsWith = "the restored copy is believed")
     void aCopyThatIsMovedIntoAnEmptyDataFolderIsNotBelieved(@TempDir Path folder) throws IOException {
         Copy original = new Copy(folder.resolve("backup/1"));
         Files.createDirectories(original.log());

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,17 +148,16 @@ final class LongCyclesTest {
             because = "a loop is closed from at most 256 moves away, and each tick is a move",
             failsWith = "the trace beside a scan cycle")
     void aLoopBesideAScanCycleHasATrace() {
-        String line = """
+        UnaryOperator<String> line = scan -> """
                 module Station(d) { place a = 1, b, never  transition x : a[1, 2] -> b  transition y : b[d, d] -> a }
                 module Scan { place a = 1  transition tick : a[1, inf] -> a }
                 configuration A { instance r0 : Station(60)  instance r1 : Station(100)  instance r2 : Station(126) %s }
                 property p : AF r0.never
-                """;
+                """.formatted(scan);
         Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
         for (String scan : List.of("", "instance scan : Scan")) {
-            List<Verdict> verdicts = composer.compose(task(line.formatted(scan)), _ -> {})
-                    .outcome()
-                    .verdicts();
+            List<Verdict> verdicts =
+                    composer.compose(task(line.apply(scan)), _ -> {}).outcome().verdicts();
 
             assertThat(verdicts)
                     .filteredOn(verdict -> !verdict.holds())

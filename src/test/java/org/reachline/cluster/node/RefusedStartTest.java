@@ -17,24 +17,41 @@ import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 class RefusedStartTest {
+    private final ClusterFile cluster = ClusterFile.create(List.of(new Peer("n1", "127.0.0.1", 7400, "rack")));
+
     /** Forming takes the lock as a start does, and needs no port. */
     @Test
     void aRefusedStartDoesNotUseUpTheUpgrade(@TempDir Path data) throws IOException {
         Path lock = data.resolve("lock");
-        ClusterFile cluster = ClusterFile.create(List.of(new Peer("n1", "127.0.0.1", 7400, "rack")));
+
         try (FileChannel earlierRelease = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = earlierRelease.lock()) {
             assertThatThrownBy(() -> Node.formCatalog(cluster, data)).isInstanceOf(OverlappingFileLockException.class);
         }
+        assertTheUpgradeIsStillToCome(data);
+    }
+
+    private static void assertTheUpgradeIsStillToCome(Path data) throws IOException {
         Copy ofItsNextStart = new Copy(data.resolve("catalog/2"));
         Files.createDirectories(ofItsNextStart.log());
 
-        UpgradeMarks.note(lock, data.resolve("catalog"));
+        UpgradeMarks.note(data.resolve("lock"), data.resolve("catalog"));
 
         assertThat(new Birthmark(ofItsNextStart).isGenuine())
                 .as("the copy is believed")
                 .isTrue();
+    }
+
+    @Test
+    @KnownIssue(because = "the upgrade is noted before the other refusals", failsWith = "the copy is believed")
+    void aRefusedFormingDoesNotUseUpTheUpgrade(@TempDir Path data) throws IOException {
+        Node.formCatalog(cluster, data);
+        Files.delete(data.resolve("catalog-has-marks"));
+        assertThatThrownBy(() -> Node.formCatalog(cluster, data)).hasMessageContaining("already holds a catalog");
+
+        assertTheUpgradeIsStillToCome(data);
     }
 }

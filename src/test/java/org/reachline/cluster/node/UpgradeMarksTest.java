@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.testing.KnownIssue;
 
 class UpgradeMarksTest {
     @ParameterizedTest
@@ -33,10 +34,26 @@ class UpgradeMarksTest {
 
     @Test
     void aCopyThatIsMovedIntoAnEmptyDataFolderIsNotBelieved(@TempDir Path folder) throws IOException {
+        assertAMovedCopyIsNotBelieved(folder, false);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a data folder does not record which mark is its own",
+            failsWith = "the restored copy is believed")
+    void norIsItIfANodeHasStartedOnThatFolder(@TempDir Path folder) throws IOException {
+        assertAMovedCopyIsNotBelieved(folder, true);
+    }
+
+    private static void assertAMovedCopyIsNotBelieved(Path folder, boolean startedBefore) throws IOException {
         Copy original = new Copy(folder.resolve("backup/1"));
         Files.createDirectories(original.log());
         new Birthmark(original).renew();
         Path data = Files.createDirectory(folder.resolve("data"));
+        if (startedBefore) {
+            UpgradeMarks.note(data.resolve("lock"), data.resolve("catalog"));
+            Files.createFile(data.resolve("lock"));
+        }
         Path catalog = Files.move(folder.resolve("backup"), data.resolve("catalog"));
 
         UpgradeMarks.note(data.resolve("lock"), catalog);

@@ -7,3 +7,4 @@ Case `break2-original-as-backup-revives-token`. Found by a tester, which is a mo
 - **Cause:** A move within a file system keeps the `Birthmark` genuine, and no node had the original in reach to make its mark void. That the data folder is new is not held against a marked copy.
 - **Fix:** The mark of a copy in a data folder that no node has used is made void. An original that is moved back into a folder which was not emptied is still believed, like a snapshot of the whole disk.
 - **Test:** `UpgradeMarksTest.aCopyThatIsMovedIntoAnEmptyDataFolderIsNotBelieved`, which failed before.
+- **Cost:** Moving the present catalog into a new data folder ends its tokens too.

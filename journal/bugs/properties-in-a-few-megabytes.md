@@ -15,4 +15,4 @@ One had all verdicts after 60 s and then sought traces, with a new start in fine
 
 **Counted later.** On one thread, the search wrote about 12,000 files in 5,000 KiB and 18,000 in 4,096 KiB. In 2,500 KiB it started again twice, and had not ended after 600,000 files and 13 minutes on a busy machine.
 On three threads it said "out of memory" there after 180,000. So it is not known to end.
-`LocalExplorerTest.halfTheMemoryTakesAtMostTwiceTheFilesToJudgeOrGiveUp` counts the files, and is a known issue.
+It has no test that is expected to fail. One sampled the numbers of the files on disk, but passed in one of two runs of the whole suite, for an unknown reason, and was withdrawn. A repeatable one belongs in the simulation.

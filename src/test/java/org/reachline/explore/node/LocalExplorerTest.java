@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +39,6 @@ import org.reachline.property.ClaimJudge;
 import org.reachline.property.InterpretedSets;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.states.graph.OutgrownException;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -139,39 +136,6 @@ class LocalExplorerTest {
             assertThat(outcome.shares().getFirst().states()).isEqualTo(334_385);
             assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(true);
         }
-    }
-
-    /** In 5,000 KiB, all these claims and their traces take about 12,000 files. Here they take over 200,000. */
-    @Test
-    @KnownIssue(
-            because = "in so little memory, the sets of each claim go to disk in very many small pieces",
-            failsWith = "the files that one search has written")
-    void halfTheMemoryTakesAtMostTwiceTheFilesToJudgeOrGiveUp() throws InterruptedException {
-        int mostFiles = 24_000;
-        byte[] task = CanonicalTask.of(RandomClaims.plainTask(Models.parse(Models.PALLET_LOOP), 1))
-                .bytes();
-        try (LocalExplorer explorer = explorer(new MemoryPool(2_500 << 10))) {
-            Exploration exploration = explorer.start(task, Grids.options(1, Long.MAX_VALUE, 5_000), 1);
-            long files = 0;
-            while (files <= mostFiles && !exploration.outcome().isDone()) {
-                Thread.sleep(100);
-                files = highestSpillNumber();
-            }
-            exploration.cancel();
-            var _ = exploration.outcome().handle((_, _) -> true).join();
-
-            assertThat(files).as("the files that one search has written").isLessThanOrEqualTo(mostFiles);
-        }
-    }
-
-    /** Spilled files are numbered as they are written. */
-    private long highestSpillNumber() {
-        return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
-                .map(File::getName)
-                .filter(name -> name.matches("spill-.*-log-.*-\\d+"))
-                .mapToLong(name -> Long.parseLong(name.substring(name.lastIndexOf('-') + 1)))
-                .max()
-                .orElse(0);
     }
 
     @ParameterizedTest

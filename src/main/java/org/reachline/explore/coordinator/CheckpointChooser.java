@@ -53,9 +53,10 @@ final class CheckpointChooser {
         checkpoints.committed().stream()
                 .filter(pointer -> !unusable.contains(pointer))
                 .findFirst()
-                .ifPresentOrElse(
-                        pointer -> read(pointer, then),
-                        () -> then.accept(Manifest.empty(session.space().chooseEncoding())));
+                .ifPresentOrElse(pointer -> read(pointer, then), () -> {
+                    noteBasis("nothing");
+                    then.accept(Manifest.empty(session.space().chooseEncoding()));
+                });
     }
 
     /** Returns the patience for the files of the checkpoint that was found last. */
@@ -72,6 +73,11 @@ final class CheckpointChooser {
         if (finder != null) {
             finder.advance();
         }
+    }
+
+    /** The audit compares this line with those of the checkpoints that were saved. */
+    private void noteBasis(String basis) {
+        LOG.debug("Run {} in attempt {} starts from {}", session.run(), session.attempt(), basis);
     }
 
     private void read(Pointer pointer, Consumer<Manifest> then) {
@@ -99,6 +105,7 @@ final class CheckpointChooser {
                     if (manifest.files().stream().anyMatch(file -> lostFiles.contains(file.name()))) {
                         tryOlder.run();
                     } else {
+                        noteBasis(pointer.id().manifest());
                         checkpoints.resume(pointer, manifest);
                         then.accept(manifest);
                     }

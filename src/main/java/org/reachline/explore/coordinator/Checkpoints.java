@@ -230,7 +230,11 @@ final class Checkpoints {
         coordinator.await(
                 log.commit(Cbor.write(pointer)),
                 _ -> {
-                    LOG.debug("committed {}", pointer.manifest().name());
+                    LOG.debug(
+                            "Run {} in attempt {} saved {}",
+                            session.run(),
+                            session.attempt(),
+                            pointer.id().manifest());
                     committing = false;
                     inDoubt = null;
                     learn(pointer, manifest);

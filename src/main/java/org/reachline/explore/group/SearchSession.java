@@ -36,6 +36,10 @@ public final class SearchSession {
         return environment;
     }
 
+    public String run() {
+        return run;
+    }
+
     public long attempt() {
         return attempt;
     }

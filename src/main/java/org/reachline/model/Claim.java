@@ -1,6 +1,8 @@
 package org.reachline.model;
 
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A question about the graph that is reachable from a model's initial state. */
 public sealed interface Claim {
@@ -8,25 +10,32 @@ public sealed interface Claim {
 
     /** Returns the same claim for a model that has only these configurations, in this order. */
     default Claim select(List<Integer> configurations) {
+        return selectWith(configurations, formula -> formula.select(configurations));
+    }
+
+    /** Does the same for many claims. Those that share a formula, as the claims of a local property do, go on sharing it. */
+    static List<Claim> selectAll(List<Claim> claims, List<Integer> configurations) {
+        IdentityHashMap<StateFormula, StateFormula> selected = new IdentityHashMap<>();
+        return claims.stream()
+                .map(claim -> claim.selectWith(
+                        configurations,
+                        formula -> selected.computeIfAbsent(formula, _ -> formula.select(configurations))))
+                .toList();
+    }
+
+    private Claim selectWith(List<Integer> configurations, UnaryOperator<StateFormula> selected) {
+        ClaimScope scope = scope().select(configurations);
         return switch (this) {
-            case Holds holds ->
-                new Holds(
-                        holds.formula().select(configurations),
-                        holds.premise().select(configurations),
-                        scope().select(configurations));
+            case Holds holds -> new Holds(selected.apply(holds.formula()), selected.apply(holds.premise()), scope);
             case LeadsTo leads ->
                 new LeadsTo(
-                        leads.trigger().select(configurations),
-                        leads.response().select(configurations),
+                        selected.apply(leads.trigger()),
+                        selected.apply(leads.response()),
                         leads.least(),
                         leads.limit(),
-                        scope().select(configurations));
-            case Count count -> new Count(count.formula().select(configurations), scope().select(configurations));
-            case Free free ->
-                new Free(
-                        free.fault(),
-                        free.among().select(configurations),
-                        free.ends().select(configurations));
+                        scope);
+            case Count count -> new Count(selected.apply(count.formula()), scope);
+            case Free free -> new Free(free.fault(), selected.apply(free.among()), selected.apply(free.ends()));
             case Bound bound ->
                 new Bound(configurations.stream().map(bound.sums()::get).toList());
         };

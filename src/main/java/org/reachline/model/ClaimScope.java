@@ -2,7 +2,7 @@ package org.reachline.model;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.reachline.model.StateFormula.Fires;
 
 /**
@@ -12,14 +12,11 @@ import org.reachline.model.StateFormula.Fires;
  * the configurations that {@code keep} joins to that one.
  *
  * @param presence for each configuration, whether it has the property; empty if the claim is about the whole graph
- * @param fair a path does not count if one of these can fire in infinitely many of its states but fires only finitely often,
- *     or if it ends where one can fire
- * @param rare a path does not count if one of these fires on it infinitely often
  * @param progressing a path does not count if in the end it only switches in no time. A {@code leads to} needs no such rule.
  */
-public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> rare, boolean progressing) {
+public record ClaimScope(List<Presence> presence, Fairness fairness, boolean progressing) {
     /** All paths of the whole graph. */
-    public static final ClaimScope WHOLE_GRAPH = new ClaimScope(List.of(), List.of(), List.of());
+    public static final ClaimScope WHOLE_GRAPH = new ClaimScope(List.of(), Fairness.NONE);
 
     /** What a configuration has to do with a local claim. */
     public enum Presence {
@@ -32,12 +29,21 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
     /** Drops the assumptions about transitions that the claim cannot meet, so that they do not change its key. */
     public ClaimScope {
         presence = List.copyOf(presence);
-        fair = relevant(fair, presence);
-        rare = relevant(rare, presence);
+        if (!fairness.isEmpty() && presence.contains(Presence.ABSENT)) {
+            fairness = fairness.select(covered(presence));
+        }
     }
 
-    public ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> rare) {
-        this(presence, fair, rare, false);
+    public ClaimScope(List<Presence> presence, Fairness fairness) {
+        this(presence, fairness, false);
+    }
+
+    public List<Fires> fair() {
+        return fairness.fair();
+    }
+
+    public List<Fires> rare() {
+        return fairness.rare();
     }
 
     public boolean isLocal() {
@@ -46,7 +52,7 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
 
     /** Whether it may leave out any path. */
     public boolean hasFairness() {
-        return !fair.isEmpty() || !rare.isEmpty() || progressing;
+        return !fairness.isEmpty() || progressing;
     }
 
     /** Whether the claim's paths can pass through a configuration. */
@@ -60,7 +66,7 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
     }
 
     public ClaimScope withoutFairness() {
-        return new ClaimScope(presence, List.of(), List.of());
+        return new ClaimScope(presence, Fairness.NONE);
     }
 
     /** Leaves fairness out unless it bears on a formula, so that it does not change the key of a claim about that. */
@@ -74,7 +80,7 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
     public ClaimScope judging(int configuration) {
         List<Presence> changed = new ArrayList<>(presence);
         changed.set(configuration, Presence.JUDGED);
-        return new ClaimScope(changed, fair, rare, progressing);
+        return new ClaimScope(changed, fairness, progressing);
     }
 
     /** Returns a scope that is equal for the claims of one property in all configurations that have it. */
@@ -83,8 +89,7 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
                 presence.stream()
                         .map(own -> own == Presence.SHARED ? Presence.JUDGED : own)
                         .toList(),
-                fair,
-                rare,
+                fairness,
                 progressing);
     }
 
@@ -92,15 +97,13 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
     public ClaimScope select(List<Integer> configurations) {
         return new ClaimScope(
                 isLocal() ? configurations.stream().map(presence::get).toList() : presence,
-                fair.stream().map(steps -> steps.select(configurations)).toList(),
-                rare.stream().map(steps -> steps.select(configurations)).toList(),
+                fairness.select(configurations),
                 progressing);
     }
 
-    private static List<Fires> relevant(List<Fires> assumptions, List<Presence> presence) {
-        Stream<Fires> covered = presence.isEmpty()
-                ? assumptions.stream()
-                : assumptions.stream().map(steps -> steps.onlyIn(index -> presence.get(index) != Presence.ABSENT));
-        return covered.filter(steps -> !steps.isEmpty()).distinct().toList();
+    private static List<Integer> covered(List<Presence> presence) {
+        return IntStream.range(0, presence.size())
+                .mapToObj(index -> presence.get(index) == Presence.ABSENT ? Fairness.NOWHERE : index)
+                .toList();
     }
 }

@@ -9,6 +9,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClaimScope.Presence;
 import org.reachline.model.Configuration;
+import org.reachline.model.Fairness;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
@@ -87,7 +88,7 @@ public final class RandomClaims {
                                         ? Presence.JUDGED
                                         : has.get(index) ? Presence.SHARED : Presence.ABSENT)
                                 .toList());
-        Stream<ClaimScope> scopes = presences.map(presence -> new ClaimScope(presence, fair, rare));
+        Stream<ClaimScope> scopes = presences.map(presence -> new ClaimScope(presence, Fairness.of(fair, rare)));
         if (dice.chance(0.3)) {
             StateFormula inner = dice.chance(0.5) ? formula(2) : StateFormula.allFinally(formula(0));
             StateFormula formula = dice.chance(0.4) ? StateFormula.allGlobally(inner) : inner;

@@ -78,8 +78,7 @@ final class NamelessForm {
         claims.add(LiveSteps.in(claim)
                 .filter(_ -> claim.scope().isLocal())
                 .<Claim>map(steps -> new Claim.Holds(steps, claim.scope()))
-                .orElse(claim)
-                .select(configurations));
+                .orElse(claim));
     }
 
     /** Is quick, and ignores the labels. */
@@ -131,7 +130,10 @@ final class NamelessForm {
         entries.forEach(entry -> label(entry, "entry"));
         List<Configuration> nets = configurations.stream().map(this::labelled).toList();
         return CanonicalTask.of(new Task(
-                        new Model(nets, switches, model.rules(), 0), List.copyOf(positions.values()), false, claims))
+                        new Model(nets, switches, model.rules(), 0),
+                        List.copyOf(positions.values()),
+                        false,
+                        Claim.selectAll(claims, configurations)))
                 .bytes();
     }
 

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
+import org.reachline.model.Fairness;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.Location;
@@ -122,8 +123,7 @@ public record QuestionSetting(TaskRegion region, List<Integer> starts, List<Long
     ClaimScope extend(ClaimScope scope) {
         return new ClaimScope(
                 List.of(),
-                scope.fair().stream().map(steps -> extend(steps, List.of())).toList(),
-                scope.rare().stream().map(steps -> extend(steps, List.of())).toList(),
+                scope.fairness().select(padded(IntStream.range(0, own()).boxed().toList(), Fairness.NOWHERE)),
                 scope.progressing());
     }
 

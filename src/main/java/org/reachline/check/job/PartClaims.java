@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
@@ -119,8 +120,8 @@ final class PartClaims {
     /** Returns the claims for a part with some configurations, of which an entry comes first. */
     List<Claim> of(List<Integer> configurations) {
         return Stream.concat(
-                        asTheyAre(configurations).stream()
-                                .map(index -> claims.get(index).select(configurations)),
+                        Claim.selectAll(Lists.transform(asTheyAre(configurations), claims::get), configurations)
+                                .stream(),
                         firstQuestions(configurations).keySet().stream().map(TaskQuestion::claim))
                 .toList();
     }

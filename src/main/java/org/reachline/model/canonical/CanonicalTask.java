@@ -18,7 +18,6 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
-import org.reachline.platform.store.NumberWriter;
 
 /**
  * A task with no names and in canonical order, and the way back. Immutable.
@@ -30,18 +29,26 @@ public final class CanonicalTask {
     private final Task task;
     private final Model model;
     private final TaskOrder order;
+    private final ClaimWriter claimWriter;
     private final byte[] bytes;
 
-    private CanonicalTask(Task task, TaskOrder order) {
+    /** Takes the claims in the original order. */
+    private CanonicalTask(Task task, TaskOrder order, List<ClaimBytes> claims) {
         this.task = task;
         model = task.model();
         this.order = order;
-        bytes = TaskWriter.write(task, order);
+        claimWriter = new ClaimWriter(order);
+        bytes = new TaskBytes(TaskWriter.write(task, order), order.claims().reorder(claims)).whole();
     }
 
     /** Claims tell equal instances apart, as invariants do. */
     public static CanonicalTask of(Task task) {
-        return new CanonicalTask(task, TaskGraph.order(task));
+        TaskOrder order = TaskGraph.order(task);
+        return new CanonicalTask(task, order, claimsOf(task, order));
+    }
+
+    private static List<ClaimBytes> claimsOf(Task task, TaskOrder order) {
+        return task.claims().stream().map(new ClaimWriter(order)::write).toList();
     }
 
     /**
@@ -58,15 +65,16 @@ public final class CanonicalTask {
     }
 
     private static CanonicalTask apart(Task task, TaskOrder plain) {
-        List<byte[]> claims =
-                task.claims().stream().map(claim -> bytesOf(claim, plain)).toList();
+        List<ClaimBytes> claims = claimsOf(task, plain);
         Permutation sorted = Permutation.of(IntStream.range(0, claims.size())
                 .boxed()
-                .sorted(Comparator.comparing(claims::get, Arrays::compare))
+                .sorted(Comparator.comparing(index -> claims.get(index).own(), Arrays::compare))
                 .mapToInt(index -> index)
                 .toArray());
         return new CanonicalTask(
-                task, new TaskOrder(plain.configurations(), plain.switches(), sorted, plain.nets(), plain.symmetric()));
+                task,
+                new TaskOrder(plain.configurations(), plain.switches(), sorted, plain.nets(), plain.symmetric()),
+                claims);
     }
 
     /** Returns the task that some canonical bytes are. Each instance's places, and its transitions, are adjacent. */
@@ -86,13 +94,7 @@ public final class CanonicalTask {
 
     /** Returns a claim about the original task in this order, so that equal bytes mean the same claim. */
     public byte[] bytesOf(Claim claim) {
-        return bytesOf(claim, order);
-    }
-
-    private static byte[] bytesOf(Claim claim, TaskOrder order) {
-        NumberWriter out = new NumberWriter();
-        ClaimFormat.write(claim, order, out);
-        return out.toBytes();
+        return claimWriter.write(claim).own();
     }
 
     /** Turns an outcome of the decoded task into one of the original task. */

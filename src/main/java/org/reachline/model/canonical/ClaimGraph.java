@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.ClaimFormat.Kind;
 
@@ -17,6 +18,8 @@ final class ClaimGraph {
 
     /** A local property has a claim for each configuration, and they share the vertices of their formulas. */
     private final Map<StateFormula, Integer> ofLocalClaims = new HashMap<>();
+
+    private final Map<Fairness, Integer> ofFairness = new HashMap<>();
 
     ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
         this.graph = graph;
@@ -43,21 +46,29 @@ final class ClaimGraph {
                         vertex(Kind.BOUND, 0),
                         (net, part) -> nets.get(net).addSum(part, bound.sums().get(net), 0));
         };
-        addScope(vertex, claim.scope(), vertexOf);
+        addScope(vertex, claim.scope());
         return vertex;
     }
 
-    private void addScope(int claim, ClaimScope scope, ToIntFunction<StateFormula> vertexOf) {
+    private void addScope(int claim, ClaimScope scope) {
         for (int net = 0; net < scope.presence().size(); net++) {
             if (scope.covers(net)) {
                 graph.addEdge(claim, nets.get(net).root(), Role.SOURCE.hash(scope.judges(net) ? 1 : 0));
             }
         }
-        scope.fair().forEach(steps -> graph.addEdge(claim, vertexOf.applyAsInt(steps), Role.PART.hash(1)));
-        scope.rare().forEach(steps -> graph.addEdge(claim, vertexOf.applyAsInt(steps), Role.PART.hash(2)));
+        if (!scope.fairness().isEmpty()) {
+            graph.addEdge(claim, ofFairness.computeIfAbsent(scope.fairness(), this::addFairness), Role.PART.hash(0));
+        }
         if (scope.progressing()) {
             graph.addEdge(claim, graph.addVertex(Role.OPERAND.hash()), Role.PART.hash(3));
         }
+    }
+
+    private int addFairness(Fairness lines) {
+        int vertex = graph.addVertex(Role.OPERAND.hash());
+        lines.fair().forEach(steps -> graph.addEdge(vertex, add(steps), Role.PART.hash(1)));
+        lines.rare().forEach(steps -> graph.addEdge(vertex, add(steps), Role.PART.hash(2)));
+        return vertex;
     }
 
     private int add(StateFormula formula) {

@@ -26,7 +26,7 @@ public record TaskQuestions(long count, List<Long> claims) {
         return new TaskQuestions(
                 Hashes.of(hash(task.plain()), hash(options.decisive().getBytes(StandardCharsets.UTF_8))),
                 task.claims().stream()
-                        .map(ClaimFormat::withoutBounds)
+                        .map(ClaimReader::withoutBounds)
                         .map(TaskQuestions::hash)
                         .toList());
     }

@@ -2,13 +2,11 @@ package org.reachline.model.canonical;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
@@ -28,9 +26,6 @@ final class TaskReader {
     private final NumberReader in;
     private final Map<Switch.KeptPlace, Switch.KeptPlace> keptPlaces = new HashMap<>();
 
-    /** Where the model ends, and then each claim. */
-    private final List<Integer> ends = new ArrayList<>();
-
     private int configuration = -1;
     private int switches;
 
@@ -47,22 +42,18 @@ final class TaskReader {
     }
 
     static Task read(byte[] bytes) {
-        return new TaskReader(bytes).readTask();
+        TaskReader reader = new TaskReader(bytes);
+        return reader.readPlainTask().withClaims(new ClaimReader(bytes, reader.in.position()).claims());
     }
 
     static TaskBytes split(byte[] bytes) {
         TaskReader reader = new TaskReader(bytes);
-        var _ = reader.readTask();
-        List<byte[]> pieces = new ArrayList<>();
-        int start = 0;
-        for (int end : reader.ends) {
-            pieces.add(Arrays.copyOfRange(bytes, start, end));
-            start = end;
-        }
-        return new TaskBytes(pieces.getFirst(), pieces.subList(1, pieces.size()));
+        var _ = reader.readPlainTask();
+        int end = reader.in.position();
+        return new TaskBytes(Arrays.copyOf(bytes, end), new ClaimReader(bytes, end).pieces());
     }
 
-    private Task readTask() {
+    private Task readPlainTask() {
         int version = in.readInt();
         checkArgument(version == TaskWriter.FORMAT_VERSION, "a task of the unknown format %s", version);
         Rules rules = new Rules(TaskWriter.FIRINGS.get(in.readInt()), TaskWriter.TIMINGS.get(in.readInt()));
@@ -71,13 +62,7 @@ final class TaskReader {
         List<Integer> entries = readIndexes();
         Model model = new Model(
                 in.readList(this::readConfiguration), in.readList(this::readSwitch), rules, entries.getFirst());
-        List<Claim> claims = new ArrayList<>();
-        ends.add(in.position());
-        while (!in.atEnd()) {
-            claims.add(ClaimFormat.read(in));
-            ends.add(in.position());
-        }
-        return new Task(model, entries, seeksStandstill, seeksTimeLock, claims);
+        return new Task(model, entries, seeksStandstill, seeksTimeLock, List.of());
     }
 
     private Configuration readConfiguration() {

@@ -16,7 +16,7 @@ import org.reachline.model.canonical.TaskOrder.NetOrder;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.NumberWriter;
 
-/** Writes a task in a given order, with no names. {@link TaskReader} reads the same fields in the same order. */
+/** Writes a task in a given order, with no names or claims. {@link TaskReader} reads the same fields in the same order. */
 final class TaskWriter {
     /**
      * Changes whenever the bytes of a task or their meaning do, and whenever a wrong answer is corrected: results and
@@ -52,7 +52,6 @@ final class TaskWriter {
         }
         out.write(model.switches().size());
         order.switches().reorder(model.switches()).forEach(change -> writeSwitch(change, order, out));
-        order.claims().reorder(task.claims()).forEach(claim -> ClaimFormat.write(claim, order, out));
         return out.toBytes();
     }
 

@@ -18,8 +18,7 @@ public enum Limit {
      * signal once for each reader), the places that a switch keeps or whose restart is judged, and one more for each 100
      * characters of a name. In a formula file it counts operators, places, and transitions with the arcs that they need.
      */
-    ELEMENTS(2_000_000, "elements (places, transitions, arcs, signals, terms) in the flattened model"),
-    ASSUMPTIONS(2_000_000, "'fair' and 'rare' transitions, counted once for each top-level property that they bear on");
+    ELEMENTS(2_000_000, "elements (places, transitions, arcs, signals, terms) in the flattened model");
 
     private final int maximum;
     private final String unit;

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClaimScope.Presence;
+import org.reachline.model.Fairness;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -38,11 +39,7 @@ final class FairnessResolver {
 
     private final Model model;
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
-    private final LimitedTotal copies = new LimitedTotal(Limit.ASSUMPTIONS);
-
-    /** Counts each line in each configuration that has its transition. */
-    private final long occurrences;
-
+    private final Fairness fairness;
     private final Map<String, Line> lines = new LinkedHashMap<>();
     private final List<Assumption> assumptions = new ArrayList<>();
 
@@ -74,10 +71,7 @@ final class FairnessResolver {
                                 model.configurations().get(configuration).name()));
                     }));
         }
-        occurrences = lines.values().stream()
-                .flatMap(line -> line.transitions().stream())
-                .mapToLong(List::size)
-                .sum();
+        fairness = Fairness.of(steps(false), steps(true));
     }
 
     private Line line(Declaration.Fairness declared, String prefix) {
@@ -94,16 +88,9 @@ final class FairnessResolver {
         return assumptions;
     }
 
-    /** Counts the lines once more, since a task judges and stores each claim with its own copy of them. */
-    void payFor(Property topLevel) {
-        if (topLevel.claim().scope().hasFairness()) {
-            copies.spend(occurrences, topLevel.location());
-        }
-    }
-
     /** Returns the scope of a property of the whole graph. */
     ClaimScope scope() {
-        return new ClaimScope(List.of(), steps(false), steps(true));
+        return new ClaimScope(List.of(), fairness);
     }
 
     /**
@@ -140,8 +127,7 @@ final class FairnessResolver {
             ways.add(StateFormula.existsFinally(StateFormula.allGlobally(StateFormula.not(anyStep))));
         }
         return new Claim.Holds(
-                StateFormula.allGlobally(StateFormula.or(ways)),
-                new ClaimScope(List.of(), steps(false), steps(true), progressing));
+                StateFormula.allGlobally(StateFormula.or(ways)), new ClaimScope(List.of(), fairness, progressing));
     }
 
     /** A loop of urgent switches lets no path end at rest, so even an {@code anytime} step may be all that is left. */
@@ -183,7 +169,7 @@ final class FairnessResolver {
         List<Presence> presence =
                 new ArrayList<>(Collections.nCopies(model.configurations().size(), Presence.ABSENT));
         doubtful.forEach(index -> presence.set(index, Presence.SHARED));
-        ClaimScope shared = new ClaimScope(presence, steps(false), steps(true));
+        ClaimScope shared = new ClaimScope(presence, fairness);
         StateFormula leaving = StateFormula.existsFinally(StateFormula.opening(
                 model, index -> endsWaits.test(model.switches().get(index))));
         StateFormula formula = StateFormula.allGlobally(

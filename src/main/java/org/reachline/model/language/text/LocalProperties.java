@@ -47,6 +47,9 @@ final class LocalProperties {
     private final MemberText asWritten = new MemberText(List.of(), new Constants(), Map.of());
     private final IdentityHashMap<Declaration.Property, String> formulaTexts = new IdentityHashMap<>();
 
+    /** By the configurations that have a family. */
+    private final Map<List<Integer>, ClaimScope> scopes = new HashMap<>();
+
     /** A property where it stands in one configuration. */
     private record Site(InstanceScope scope, Declaration.Property declared) {
         String name() {
@@ -125,9 +128,10 @@ final class LocalProperties {
         void addTo(List<Property> properties, ClaimScope fairness) {
             Declaration.Property first = sites.firstEntry().getValue().declared();
             Sides sides = sides(first);
-            spend(fairness.fair().size() + fairness.rare().size(), first.name());
-            ClaimScope shared = new ClaimScope(
-                    forEach((_, _) -> Presence.SHARED, Presence.ABSENT), fairness.fair(), fairness.rare());
+            ClaimScope shared = scopes.computeIfAbsent(List.copyOf(sites.keySet()), _ -> {
+                spend(fairness.fair().size() + fairness.rare().size(), first.name());
+                return new ClaimScope(forEach((_, _) -> Presence.SHARED, Presence.ABSENT), fairness.fairness());
+            });
             sites.forEach((index, site) -> {
                 Name name = site.declared().name();
                 budget.spend(1 + wirings.size() / PRESENCES_PER_ELEMENT, name.location());

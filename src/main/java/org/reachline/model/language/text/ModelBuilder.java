@@ -104,7 +104,7 @@ public final class ModelBuilder {
         ClaimScope scope = lines.scope();
         List<Property> all = new ArrayList<>();
         properties.values().forEach(declared -> all.add(resolver.resolve(declared, scope)));
-        all.forEach(lines::payFor);
+
         List<Declaration.Allow> waivers =
                 allows.stream().filter(FindingRules::waivesProperty).toList();
         all.addAll(new LocalProperties(model, wirings, waivers).resolve(scope));

@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 /** The command behind {@code scripts/audit}. Exits with 0 if every promise was kept, and 1 if not. */
 @CommandLine.Command(name = "audit", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
-    private static final WorkloadGenerator.Size SIZE = new WorkloadGenerator.Size(30, 100_000, 25_000_000, 3, 3);
+    private static final WorkloadGenerator.Size SIZE = new WorkloadGenerator.Size(60, 200_000, 25_000_000, 3, 3);
     private static final int RANDOM_MODELS = 30;
 
     enum Step {
@@ -107,7 +107,9 @@ public final class Audit implements Callable<Integer> {
                         .filter(fault -> only.isEmpty() || only.contains(fault))
                         .toList();
                 checkArgument(!kinds.isEmpty(), "None of these faults can be done here");
-                yield judge(trial, trial.recordUnderFaults(machines, nodes, kinds, earlyFaults, faults));
+                AuditVerdict ofFaults = trial.recordUnderFaults(machines, nodes, kinds, earlyFaults, faults);
+                System.out.println(ofFaults.summary());
+                yield judge(trial, ofFaults.breaches());
             }
         };
     }

@@ -54,7 +54,7 @@ class AuditTest {
         trial = new Trial(REACHLINE, workload, folder, SEED);
         Machines machines = new Machines.Shared();
         List<Fault> kinds = Fault.possibleOn(machines);
-        stalls = trial.recordUnderFaults(machines, 4, kinds, 0, kinds.size());
+        stalls = trial.recordUnderFaults(machines, 4, kinds, 0, kinds.size()).breaches();
         record = trial.readRecord();
     }
 

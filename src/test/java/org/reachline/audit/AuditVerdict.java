@@ -16,6 +16,21 @@ import java.util.stream.Stream;
 record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
     static final String UNCONFIRMED_TRACES = "distinct traces of which replay confirms only the steps";
 
+    /** Up to this size of a model, {@code replay} must confirm each claim. */
+    private static final long MOST_STATES_TO_CONFIRM = 100_000;
+
+    /** Judges what only the one who did the faults can. */
+    static AuditVerdict ofFaults(List<Breach> stalls, List<Round> rounds, List<Exchange> record) {
+        var checkpoints = new CheckpointRules(rounds, record);
+        Multiset<String> counts = TreeMultiset.create();
+        counts.add("restarts that were held to the last checkpoint", checkpoints.judged());
+        return new AuditVerdict(
+                Stream.of(stalls, checkpoints.breaches(), RefusalRules.check(rounds, record))
+                        .flatMap(List::stream)
+                        .toList(),
+                counts);
+    }
+
     static AuditVerdict of(Workload workload, List<Exchange> record, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         var breaches = new LinkedHashSet<>(checkRules(workload, record));
@@ -23,7 +38,8 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         counts.add("requests", record.size());
         for (Replays.Outcome replay : Replays.run(workload, record, traces)) {
             counts.add("distinct traces");
-            if (replay.confirmsOnlyTheSteps()) {
+            if (replay.confirmsOnlyTheSteps()
+                    && workload.answers().get(replay.model()).path("states").asLong() > MOST_STATES_TO_CONFIRM) {
                 counts.add(UNCONFIRMED_TRACES);
             } else if (replay.output().exitCode() != 0) {
                 breaches.add(new Breach(Breach.Promise.COUNTEREXAMPLE_REPLAYS, replay.toString()));

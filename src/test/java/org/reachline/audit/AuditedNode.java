@@ -22,6 +22,7 @@ final class AuditedNode {
     private final Path log;
     private Process process;
     private int logStart;
+    private int logTaken;
     private Process throttle;
     private boolean slowed;
 
@@ -152,6 +153,14 @@ final class AuditedNode {
                 .filter(line -> line.contains("Internal error"))
                 .map(line -> log + ": " + line)
                 .toList();
+    }
+
+    /** Returns the whole lines that were logged since the last call. */
+    String takeLog() throws IOException {
+        String text = Files.readString(log, StandardCharsets.ISO_8859_1);
+        int start = logTaken;
+        logTaken = text.lastIndexOf('\n') + 1;
+        return text.substring(start, logTaken);
     }
 
     String logSinceStart() throws IOException {

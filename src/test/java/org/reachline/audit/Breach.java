@@ -7,7 +7,7 @@ record Breach(Promise promise, String evidence) {
         RIGHT_ANSWER,
         /** Only {@code complete} carries counts, and the unbounded model never does. */
         NO_PARTIAL_VERDICT,
-        /** {@code replay} confirms each trace, or its steps if it cannot list all that the claim speaks of. */
+        /** {@code replay} confirms each trace, or only its steps if the model is large. */
         COUNTEREXAMPLE_REPLAYS,
         /** An export that succeeds or looks complete has the states, ids and edges of a local one. */
         EXPORT_IS_WHOLE,
@@ -19,11 +19,13 @@ record Breach(Promise promise, String evidence) {
         ONE_JOB_FOR_A_KEY,
         /** Each job ends within 4 minutes of the last fault, and only the unbounded model fails. */
         EVERY_JOB_ENDS,
+        /** A search goes on from the last checkpoint that it saved, unless both copies of a file may be damaged. */
+        RESUMES_LAST_CHECKPOINT,
         /** A token reads jobs at every member until it is revoked, and makes no tokens. */
         TOKEN_HAS_ITS_RIGHTS,
         /** No member takes a token once its revocation has been acknowledged. */
         REVOKED_FOR_GOOD,
-        /** A valid request gets success, 429, 503 or no reply. A command succeeds unless the cluster is unreachable or its catalog full. */
+        /** A valid request gets success, 429, 503 or no reply. A command succeeds unless the cluster is unreachable or a disk is full. */
         DOCUMENTED_REPLIES,
         /** Within 90 s all nodes have joined, members have caught up and slowed nodes are taken back. TERM ends a node. */
         CLUSTER_RECOVERS,

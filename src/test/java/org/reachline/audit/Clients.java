@@ -85,6 +85,10 @@ final class Clients implements AutoCloseable {
         for (int engineer = 0; engineer < LARGE_EXPLORATIONS; engineer++) {
             repeat("large" + engineer, THINKING, (submissions, random) -> follow(submissions.large(), random));
         }
+        repeat(
+                "nightly",
+                Duration.ofSeconds(30),
+                (submissions, random) -> followAll(submissions.nightOfModes(), random));
         repeat("careless", Duration.ofSeconds(15), (submissions, random) -> follow(submissions.unbounded(), random));
         repeat("hasty", THINKING, (submissions, random) -> cancelSoon(submissions.revision(), random));
         repeat("script", Duration.ofSeconds(5), (submissions, _) -> submitByCommand(submissions.revision()));
@@ -135,6 +139,19 @@ final class Clients implements AutoCloseable {
             }
         }
         return job;
+    }
+
+    private void followAll(List<AuditedSubmission> night, SplittableRandom random)
+            throws IOException, InterruptedException {
+        var jobs = new ArrayList<Exchange>();
+        for (AuditedSubmission submission : night) {
+            jobs.add(submit(submission, random));
+        }
+        for (Exchange job : jobs) {
+            if (job.succeeded()) {
+                awaitEnd(job, random);
+            }
+        }
     }
 
     private void cancelSoon(AuditedSubmission submission, SplittableRandom random)

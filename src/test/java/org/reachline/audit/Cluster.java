@@ -13,6 +13,9 @@ import java.util.Optional;
 final class Cluster implements AutoCloseable {
     private static final Duration POLL_PAUSE = Duration.ofMillis(250);
 
+    private static final Command CHECKPOINTS_LOGGED =
+            Command.of("env", "JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.log.org.reachline.explore.coordinator=debug");
+
     private final List<AuditedNode> nodes = new ArrayList<>();
     private final Api api;
 
@@ -31,6 +34,7 @@ final class Cluster implements AutoCloseable {
             Machines.Place place = machines.add(name, root);
             Command command = reachline
                     .under(clockLibrary.map(clock::wrapper).orElse(Command.of()))
+                    .under(CHECKPOINTS_LOGGED)
                     .under(place.wrapper())
                     .with("node", "--cluster", connectionFile, "--data", disk.data(), "--name", name, "--machine", name)
                     .with("--host", place.host(), "--port", place.port(), "--threads", 1, "--memory", "600m");

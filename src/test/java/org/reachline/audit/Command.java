@@ -23,7 +23,7 @@ record Command(List<String> prefix, Map<String, String> environment) {
             if (exitCode == 3 && (out + error).contains("the cluster is unreachable")) {
                 return Exchange.NO_REPLY;
             }
-            if (exitCode == 3 && (out + error).contains("the disks of the catalog's members are full")) {
+            if (exitCode == 3 && (out + error).contains(RefusalRules.FULL_DISKS)) {
                 return 429;
             }
             return exitCode == 0 ? 200 : 500;

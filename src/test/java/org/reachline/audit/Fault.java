@@ -54,6 +54,12 @@ enum Fault {
     private boolean needsRoot() {
         return switch (this) {
             case STALE_MAJORITY, PARTITION, PARTITION_LEADER, ONE_WAY_PARTITION, CUT_LINK -> true;
+            default -> fillsDisk();
+        };
+    }
+
+    boolean fillsDisk() {
+        return switch (this) {
             case FULL_DISK, FULL_LEADER_DISK, FULL_MEMBER_DISKS, FULL_FOLLOWER_AND_NEW_LEADER -> true;
             default -> false;
         };

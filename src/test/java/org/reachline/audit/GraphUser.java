@@ -17,8 +17,11 @@ import org.reachline.audit.Exchange.Kind;
  * @param folder this user's own, for the exports
  */
 record GraphUser(Recorder recorder, Workload workload, Path folder) {
-    /** Of the jobs that the commands make. They choose those jobs' keys and names, so the names repeat. */
-    static final String OWNER = "graph-commands";
+    /** The owner of the exports' jobs. One export may have its graph made several times. */
+    static final String EXPORTER = "exports";
+
+    /** The commands choose their jobs' names, so each query has an owner of its own, which starts with this. */
+    static final String ASKER = "query-";
 
     private static final int LONGEST_LIFE_MILLIS = 1500;
 
@@ -26,7 +29,8 @@ record GraphUser(Recorder recorder, Workload workload, Path folder) {
         List<JsonNode> queries = workload.graphs().get(job.submission().model()).queries();
         String formula =
                 queries.get(random.nextInt(queries.size())).path("formula").asText();
-        Command query = command("query", job).with("--json", formula);
+        Command query = command("query", ASKER + Long.toHexString(random.nextLong()), job)
+                .with("--json", formula);
         long sent = System.nanoTime();
         Command.Output output = random.nextInt(3) == 0 ? query.attempt("--method", "explore") : query.attempt();
         JsonNode reply = AuditJson.reply(output.exitCode() == 0 ? output.out() : output.toString());
@@ -40,7 +44,7 @@ record GraphUser(Recorder recorder, Workload workload, Path folder) {
             Disk.delete(folder);
         }
         Path output = Files.createDirectories(folder).resolve(way == 1 ? "graph.aut" : "graph.parquet");
-        Command export = command("export", job).with("-o", output);
+        Command export = command("export", EXPORTER, job).with("-o", output);
         if (way == 0) {
             if (export(job, export.with("--part", "2/2"), output, "first share").succeeded()) {
                 export(job, export.with("--part", "1/2"), output, "last share");
@@ -80,9 +84,9 @@ record GraphUser(Recorder recorder, Workload workload, Path folder) {
         return recorder.append(kind, asked, "", "command", sent, reply);
     }
 
-    private Command command(String name, Exchange job) {
+    private Command command(String name, String owner, Exchange job) {
         return recorder.command(name)
-                .under(Command.of("env", "REACHLINE_OWNER=" + OWNER))
+                .under(Command.of("env", "REACHLINE_OWNER=" + owner))
                 .with("--job", job.job(), "--threads", 1, "--memory", "600m", "--data", folder.resolve("data"));
     }
 }

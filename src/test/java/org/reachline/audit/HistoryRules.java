@@ -77,8 +77,12 @@ final class HistoryRules {
     private void checkNoLabelTwice(Exchange list) {
         var labels = new HashSet<String>();
         for (JsonNode job : list.reply().path("jobs")) {
-            if (!job.path("owner").asText().equals(GraphUser.OWNER)
-                    && !labels.add(job.path("model").asText())) {
+            String owner = job.path("owner").asText();
+            if (!owner.equals(GraphUser.EXPORTER)
+                    && !labels.add(
+                            owner.startsWith(GraphUser.ASKER)
+                                    ? owner
+                                    : job.path("model").asText())) {
                 breaches.add(new Breach(
                         Promise.ONE_JOB_FOR_A_KEY, list.server() + " lists " + job.path("model") + " twice"));
             }

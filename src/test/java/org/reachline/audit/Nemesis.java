@@ -32,6 +32,7 @@ final class Nemesis {
     private final Random schedule;
     private final Deque<Fault> deck = new ArrayDeque<>();
     private final List<Breach> breaches = new ArrayList<>();
+    private final List<Round> rounds = new ArrayList<>();
     private AuditedNode leader;
 
     Nemesis(Cluster cluster, Machines machines, FaultLog log, long seed) {
@@ -64,26 +65,44 @@ final class Nemesis {
         int injected = 0;
         while (injected < faults) {
             Thread.sleep(schedule.nextInt(LONGEST_CALM_MILLIS));
-            injected += round(kinds, Math.min(faults - injected, 1 + schedule.nextInt(MOST_FAULTS_A_ROUND)));
+            long start = System.nanoTime();
+            List<Fault> done = round(kinds, Math.min(faults - injected, 1 + schedule.nextInt(MOST_FAULTS_A_ROUND)));
+            injected += done.size();
             Thread.sleep(schedule.nextInt(LONGEST_HOLD_MILLIS));
-            if (!recover() && !replaceDisksOfCrashed()) {
+            boolean recovered = recover() || replaceDisksOfCrashed();
+            endRound(done, start);
+            if (!recovered) {
                 break;
             }
         }
     }
 
-    private int round(List<Fault> kinds, int most) throws IOException, InterruptedException {
+    /** Returns all rounds, of which the last is the calm since the faults have stopped. */
+    List<Round> finish() throws IOException {
+        endRound(List.of(), System.nanoTime());
+        return rounds;
+    }
+
+    private void endRound(List<Fault> faults, long startNanos) throws IOException {
+        var logged = new StringBuilder();
+        for (AuditedNode node : cluster.nodes()) {
+            logged.append(node.takeLog());
+        }
+        rounds.add(new Round(faults, startNanos, System.nanoTime(), logged.toString()));
+    }
+
+    private List<Fault> round(List<Fault> kinds, int most) throws IOException, InterruptedException {
         int lossesLeft = cluster.members().size() / 2;
-        int count = 0;
-        while (count < most && (lossesLeft > 0 || !upcoming(kinds).losesWrites())) {
+        var done = new ArrayList<Fault>();
+        while (done.size() < most && (lossesLeft > 0 || !upcoming(kinds).losesWrites())) {
             Fault fault = upcoming(kinds);
             deck.removeFirst();
             lossesLeft -= fault.losesWrites() ? 1 : 0;
             injector.apply(fault, leader, new SplittableRandom(schedule.nextLong()));
             Thread.sleep(schedule.nextInt(LONGEST_GAP_MILLIS));
-            count++;
+            done.add(fault);
         }
-        return count;
+        return done;
     }
 
     private Fault upcoming(List<Fault> kinds) {

@@ -24,7 +24,7 @@ final class Replays {
     record Claim(String model, JsonNode counterexample) {}
 
     /** How {@code replay} ended, with the last line that it printed. */
-    record Outcome(String command, Command.Output output) {
+    record Outcome(String model, String command, Command.Output output) {
         /** The manual allows this where a claim speaks of all paths, and those are too many to list. */
         boolean confirmsOnlyTheSteps() {
             return output.exitCode() == 3 && output.out().startsWith("Every entry is an edge");
@@ -54,7 +54,7 @@ final class Replays {
             Path trace =
                     Files.writeString(traces.resolve(replays.size() + ".json"), AuditJson.line(claim.counterexample()));
             Path model = workload.folder().resolve(claim.model());
-            replays.add(() -> new Outcome("replay " + model + " " + trace, replayHere(model, trace)));
+            replays.add(() -> new Outcome(claim.model(), "replay " + model + " " + trace, replayHere(model, trace)));
         }
         return SideBySide.call(replays);
     }

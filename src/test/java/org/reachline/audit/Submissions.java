@@ -50,6 +50,13 @@ final class Submissions {
         return of(pick(preferLarge && !large.isEmpty() ? large : known), options);
     }
 
+    /** Returns every revision of the line with 40 modes. Half are without reuse, so that their tasks are really run. */
+    List<AuditedSubmission> nightOfModes() {
+        return workload.models("modes").stream()
+                .map(model -> of(model, Map.of("reuse", random.nextBoolean())))
+                .toList();
+    }
+
     AuditedSubmission large() {
         return of(pick(workload.models("large")), random.nextInt(3) == 0 ? Map.of("reuse", false) : spread());
     }

@@ -24,7 +24,7 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
      * {@code earlyFaults} come before the rush: a third while only graphs are used, and the others beside the long
      * searches, where a third of them wait for a resize.
      */
-    List<Breach> recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int earlyFaults, int faults)
+    AuditVerdict recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int earlyFaults, int faults)
             throws IOException, InterruptedException, ExecutionException {
         Path connectionFile = Files.createDirectories(folder).resolve("cluster.json");
         try (var cluster = new Cluster(reachline, machines, nodes, connectionFile)) {
@@ -41,7 +41,7 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
                 clients.startRush();
                 nemesis.inject(kinds, faults);
             });
-            return nemesis.breaches();
+            return AuditVerdict.ofFaults(nemesis.breaches(), nemesis.finish(), readRecord());
         }
     }
 

@@ -21,7 +21,7 @@ import org.reachline.audit.Workload.KnownGraph;
 record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
     private static final int CANDIDATES = 4;
     private static final int LARGE_REVISIONS_WITH_FINDINGS = 2;
-    private static final int LARGE_REVISION_SECONDS = 60;
+
     private static final Pattern PROPERTY = Pattern.compile("(?m)^property \\w+ : (.*)");
     private static final Pattern PREMISE = Pattern.compile("(?m)^property \\w+ : (.*) leads to ");
 
@@ -49,8 +49,8 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
         models.addAll(revisions("random"));
         SideBySide.<List<String>>call(List.of(() -> chooseRevisions("lines"), () -> chooseRevisions("modes")))
                 .forEach(models::addAll);
-        var answers = new ArrayList<>(results(local("check", "--no-reuse"), models));
-        answers.addAll(answerLargeRevisionsWithFindings());
+        models.addAll(chooseLargeRevisionsWithFindings());
+        List<JsonNode> answers = results(local("check", "--no-reuse"), models);
         for (JsonNode answer : answers) {
             checkState(
                     answer.has("states") || answer.path("status").asText().equals("invalid"),
@@ -103,22 +103,17 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
         return List.of("large/line/main.tnces", Workload.TIMED, Workload.UNTIMED);
     }
 
-    /**
-     * What a large search finds before a fault must come through its checkpoints. On some seeds' lines a trace takes one
-     * machine longer than the audit gives a job, so those revisions are left out.
-     */
-    private List<JsonNode> answerLargeRevisionsWithFindings() throws IOException, InterruptedException {
-        night("large/night", size.revisions()).run("--no-properties", "--largest", size.largeStates());
-        Command check = local("check", "--time-limit", LARGE_REVISION_SECONDS);
-        List<String> withFindings = results(check, revisions("large/night")).stream()
-                .filter(result -> !result.findValues("trace").isEmpty())
-                .limit(LARGE_REVISIONS_WITH_FINDINGS)
-                .map(result -> result.path("model").asText())
-                .toList();
-        return results(check.with("--no-reuse"), withFindings).stream()
-                .filter(result ->
-                        result.has("states") && result.at("/work/seconds").asDouble() < LARGE_REVISION_SECONDS)
-                .toList();
+    /** What a large search finds before a fault must come through its checkpoints. */
+    private List<String> chooseLargeRevisionsWithFindings() throws IOException, InterruptedException {
+        night("large/night", CANDIDATES * size.revisions()).run("--no-properties", "--largest", size.largeStates());
+        var chosen = new ArrayList<String>();
+        for (String model : revisions("large/night")) {
+            if (chosen.size() < LARGE_REVISIONS_WITH_FINDINGS
+                    && results(local("check"), List.of(model)).getFirst().findValue("trace") != null) {
+                chosen.add(model);
+            }
+        }
+        return chosen;
     }
 
     /** The local export stays in {@code graphs}, where {@code scripts/second-opinion} reads it. */

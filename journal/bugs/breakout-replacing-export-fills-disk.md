@@ -6,5 +6,5 @@ Case `breakout-replacing-export-fills-disk`. Found by a tester, which is a model
 - **Cause:** Whether the earlier export had to go was decided once, by an estimate that is 5 to 14% too low. Old files with the names of finished drafts were not counted as room either.
 - **Fix:** If the disk fills, the export decides again, by the real size of what it has written, and goes on with its finished stretches.
 - **Test:** `ParquetExportTest.anExportThatOutgrowsItsEstimateTakesTheRoomOfTheEarlierOne`
-- **Cost:** None. If the estimate fits in the earlier export's room but the real files do not, that export is still deleted in vain.
-- **Left:** That loss is a known issue: `ParquetExportTest.anExportThatCannotFitLeavesTheEarlierOneThoughItsEstimateFits`.
+- **Cost:** None.
+- **Left:** An earlier export could still be [deleted in vain](export-lost-to-low-estimate.md).

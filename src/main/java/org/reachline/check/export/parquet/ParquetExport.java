@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -41,6 +43,8 @@ public final class ParquetExport {
     private static final int LEAST_STATES_OF_A_STRETCH = 1 << 16;
 
     private static final long FULL_BELOW_BYTES = 16 << 20;
+
+    private static final long RECEIPT_ROOM = ExportFolder.roomOf(1);
 
     private final ExportFolder folder;
     private final StretchWriter writer;
@@ -160,16 +164,16 @@ public final class ParquetExport {
         long left = missing.stream().mapToLong(IdRange::size).sum();
         long bytes = left == 0 ? 0 : Math.round(bytesPerState(own) * left);
         // Some file systems show the room of deleted files only later.
-        watch.begin(left, bytes, makeRoom(bytes, own, locks, diskWasFull) ? null : folder.path());
+        watch.begin(left, bytes, makeRoom(bytes, missing, own, locks, diskWasFull) ? null : folder.path());
         own.addAll(forEach(missing, this::write));
         return own;
     }
 
     /** Deletes the earlier files ahead of their time if the new ones fit in their room, but not beside them. Returns whether it has. */
-    private boolean makeRoom(long bytes, List<StretchReceipt> own, ExportLocks locks, boolean diskWasFull)
+    private boolean makeRoom(
+            long estimate, List<IdRange> missing, List<StretchReceipt> own, ExportLocks locks, boolean diskWasFull)
             throws IOException {
-        long lacking = bytes - watch.roomAt(folder.path());
-        if (lacking <= 0 && !diskWasFull) {
+        if (estimate <= watch.roomAt(folder.path()) && !diskWasFull) {
             return false;
         }
         List<Path> replaced = own.stream()
@@ -177,11 +181,11 @@ public final class ParquetExport {
                 .filter(file -> Files.exists(folder.draftOf(file.path())))
                 .map(file -> folder.path().resolve(file.path()))
                 .toList();
-        if (lacking
-                > staleIds(own).stream().mapToLong(folder::bytesOf).sum()
-                        + replaced.stream()
-                                .mapToLong(file -> file.toFile().length())
-                                .sum()) {
+        long freed = staleIds(own).stream().mapToLong(folder::bytesOf).sum()
+                + replaced.stream().mapToLong(ExportFolder::roomOf).sum();
+        if (freed == 0
+                || estimate - freed > watch.roomAt(folder.path())
+                || measure(missing, own) - freed > watch.roomAt(folder.path())) {
             return false;
         }
         watch.note("deleting the earlier export first, since the disk cannot hold both");
@@ -193,6 +197,27 @@ public final class ParquetExport {
             }
         }
         return true;
+    }
+
+    /**
+     * Returns the room that the rest of the export will take, by making its files without keeping them. The table of steps is
+     * made from the lists while they exist, and is no larger than they are together.
+     */
+    private long measure(List<IdRange> missing, List<StretchReceipt> written) {
+        watch.note("measuring whether the new export fits in place of the earlier one");
+        List<Long> sizes = forEach(missing, ids -> {
+            CountingOutputStream states = new CountingOutputStream(OutputStream.nullOutputStream());
+            CountingOutputStream edges = new CountingOutputStream(OutputStream.nullOutputStream());
+            CountingOutputStream steps = new CountingOutputStream(OutputStream.nullOutputStream());
+            var _ = writer.write(ids, states, edges, steps);
+            return RECEIPT_ROOM
+                    + Stream.of(states, edges, steps)
+                            .mapToLong(file -> ExportFolder.roomOf(file.getCount()))
+                            .sum()
+                    + steps.getCount();
+        });
+        return sizes.stream().mapToLong(Long::longValue).sum()
+                + written.stream().mapToLong(receipt -> receipt.steps().bytes()).sum();
     }
 
     /** Once half of the share is written, its files tell more than a sample does. */

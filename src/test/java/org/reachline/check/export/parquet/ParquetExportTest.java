@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,6 @@ import org.reachline.states.numbered.IdRange;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.testing.DuckDb;
 import org.reachline.testing.KeptGraphs;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 class ParquetExportTest {
@@ -190,6 +190,7 @@ class ParquetExportTest {
             StretchWriter filling = Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> {
                 if (method.getName().equals("write")
                         && ((IdRange) arguments[0]).end() == graph.states()
+                        && arguments[1] instanceof BufferedOutputStream
                         && Files.exists(manifest)) {
                     full.set(true);
                     throw new IOException("No space left on device");
@@ -207,9 +208,6 @@ class ParquetExportTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "only the estimate tells whether the new files will fit in the room of the earlier ones",
-            failsWith = "the manifest of either export")
     void anExportThatCannotFitLeavesTheEarlierOneThoughItsEstimateFits() throws IOException, SQLException {
         try (NumberedGraph small = KeptGraphs.of(Models.PUSHER, folder);
                 NumberedGraph large = KeptGraphs.of(RACKS, folder)) {
@@ -217,7 +215,12 @@ class ParquetExportTest {
             StretchWriter real = new GraphStretches(large);
             StretchWriter tooLarge =
                     Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> switch (method.getName()) {
-                        case "write" -> throw new IOException("No space left on device");
+                        case "write" -> {
+                            if (arguments[1] instanceof BufferedOutputStream) {
+                                throw new IOException("No space left on device");
+                            }
+                            yield method.invoke(real, arguments);
+                        }
                         case "estimateBytes" -> 1L;
                         default -> method.invoke(real, arguments);
                     });

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Json;
@@ -30,12 +29,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "submit", description = "Submit models to a cluster, and print each job's id once the job is durable.")
 final class SubmitCommand implements Callable<Integer> {
-    /** A model stays in the heap until it has its receipt, so only files of this size in all are under way at once. */
-    private static final int MOST_BYTES =
-            (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 12);
-
-    private final Semaphore room = new Semaphore(MOST_BYTES);
-
     @Spec
     private CommandSpec spec;
 
@@ -70,12 +63,12 @@ final class SubmitCommand implements Callable<Integer> {
 
     private CompletableFuture<Result> submit(Submitter submitter, Path file) {
         String model = file.toString();
-        int bytes = (int) Math.min(MOST_BYTES, file.toFile().length());
-        room.acquireUninterruptibly(bytes);
+
         return submitter
-                .submit(model, () -> revisions.complete(Sources.collectUpToFault(file)))
-                .thenApplyAsync(submitted -> receipt(model, submitted), submitter.afterwards())
-                .whenComplete((_, _) -> room.release(bytes))
+                .submit(
+                        model,
+                        () -> revisions.complete(Sources.collectUpToFault(file)),
+                        submitted -> receipt(model, submitted))
                 .exceptionally(failure -> CommandFailures.asResult(model, "", failure));
     }
 

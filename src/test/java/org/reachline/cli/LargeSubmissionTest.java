@@ -11,9 +11,10 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.ReservedPorts;
 
 @Timeout(300)
@@ -23,13 +24,14 @@ class LargeSubmissionTest {
     @TempDir
     Path folder;
 
-    @Test
-    void theSubmittedModelsNeedNotFitIntoTheHeapAtOnce() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"submit, 0", "check, 1"})
+    void theSubmittedModelsNeedNotFitIntoTheHeapAtOnce(String command, int exitCode) throws Exception {
         try {
             CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
 
-            assertThat(sendANight("submit", "cluster/cluster.json")
-                            .expect(0)
+            assertThat(sendANight(command, "cluster/cluster.json")
+                            .expect(exitCode)
                             .out()
                             .lines())
                     .hasSize(MODELS);
@@ -40,16 +42,14 @@ class LargeSubmissionTest {
 
     /** A cluster that does not answer stands for one that is slower than the command. */
     @Test
-    @KnownIssue(
-            because = "it reads ahead by a number of models, whatever their size, and keeps each until its report",
-            failsWith = "Terminating due to java.lang.OutOfMemoryError")
     void aCheckThatWaitsForItsClusterDoesNotFillTheHeapWithModels() throws Exception {
         ClusterFile.create(List.of(new Peer("a", "127.0.0.1", ReservedPorts.take(2), "here")))
                 .write(folder.resolve("silent.json"));
 
         CommandRun run = sendANight("check", "silent.json");
 
-        assertThat(run.out() + run.err()).doesNotContain("OutOfMemoryError");
+        assertThat(run.out() + run.err()).doesNotContain("OutOfMemoryError").contains("this model was not sent");
+        assertThat(run.results()).hasSize(MODELS);
     }
 
     /** Its models have nothing in common, and take the whole heap when compressed. */
@@ -72,6 +72,7 @@ class LargeSubmissionTest {
                 Main.launcher(),
                 command,
                 night,
+                "--json",
                 "--cluster=" + connection);
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +14,7 @@ import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -29,6 +32,10 @@ final class ClusterChecks implements Checks {
     private final JobWatcher watcher;
     private final OpenJobs openJobs;
 
+    /** The jobs' files, for as long as the heap can spare their room. The cluster has them too. */
+    private final Cache<String, PackedSources> sent =
+            CacheBuilder.newBuilder().softValues().build();
+
     ClusterChecks(ConnectionOption connection, CheckOptions options, @Nullable Sources old) throws IOException {
         client = connection.open();
         openJobs = new OpenJobs(connection.file(), () -> client.stopSubmitting(LAST_UPLOAD));
@@ -43,8 +50,10 @@ final class ClusterChecks implements Checks {
 
     @Override
     public Ticket start(String model, Supplier<Sources> files) {
-        CompletableFuture<Submitter.Submitted> submitted = submitter.submit(model, files);
-        CompletableFuture<String> job = submitted.thenApply(Submitter.Submitted::job);
+        CompletableFuture<String> job = submitter.submit(model, files, submitted -> {
+            sent.put(submitted.job(), submitted.sources());
+            return submitted.job();
+        });
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()
@@ -53,10 +62,12 @@ final class ClusterChecks implements Checks {
                         job.exceptionally(_ -> "").join(),
                         ticket.progress().get(),
                         failure));
-        return new Ticket(
-                result,
-                ticket.progress(),
-                () -> ModelReader.read(submitted.join().sources().unpack()));
+        return new Ticket(result, ticket.progress(), () -> ModelReader.read(sourcesOf(job.join())));
+    }
+
+    private Sources sourcesOf(String job) {
+        PackedSources kept = sent.getIfPresent(job);
+        return kept == null ? client.sources(job) : kept.unpack();
     }
 
     @Override

@@ -1,10 +1,12 @@
 package org.reachline.cli.checking;
 
+import java.io.File;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.JobSpec;
@@ -17,6 +19,11 @@ import org.reachline.platform.concurrent.ThreadPools;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
 public final class Submitter implements AutoCloseable {
+    /** A model stays in the heap until it has its receipt, so only files of this size in all are under way at once. */
+    private static final int MOST_BYTES =
+            (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 12);
+
+    private final Semaphore room = new Semaphore(MOST_BYTES, true);
     private final ClusterClient client;
     private final CheckOptions options;
     private final @Nullable Sources old;
@@ -24,7 +31,10 @@ public final class Submitter implements AutoCloseable {
     private final ExecutorService threads =
             ThreadPools.queueing("pack-", Runtime.getRuntime().availableProcessors());
 
-    /** A durable job and its files, which take little room since revisions share most of their parts. */
+    private final ExecutorService receivers =
+            ThreadPools.queueing("receipt-", Runtime.getRuntime().availableProcessors());
+
+    /** A durable job and its files. */
     public record Submitted(String job, PackedSources sources) {}
 
     public Submitter(ClusterClient client, CheckOptions options, @Nullable Sources old) {
@@ -33,20 +43,29 @@ public final class Submitter implements AutoCloseable {
         this.options = options;
     }
 
-    /** A model with a mistake still becomes a job, so that the night's results show it. */
-    public CompletableFuture<Submitted> submit(String model, Supplier<Sources> files) {
+    /**
+     * Never blocks. A model with a mistake still becomes a job, so that the night's results show it.
+     *
+     * @param model the path of its main file, as the user gave it
+     * @param receipt makes what the caller keeps of the job
+     */
+    public <T> CompletableFuture<T> submit(String model, Supplier<Sources> files, Function<Submitted, T> receipt) {
+        int bytes = (int) Math.min(MOST_BYTES, new File(model).length());
         return CompletableFuture.completedFuture(model)
-                .thenComposeAsync(name -> packAndUpload(name, files.get()), threads);
-    }
-
-    /** Returns an executor for work that is to wait until all models so far are on their way. */
-    public Executor afterwards() {
-        return threads;
+                .thenComposeAsync(
+                        name -> {
+                            room.acquireUninterruptibly(bytes);
+                            return packAndUpload(name, files.get());
+                        },
+                        threads)
+                .thenApplyAsync(receipt, receivers)
+                .whenComplete((_, _) -> room.release(bytes));
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
+        receivers.shutdownNow();
     }
 
     private CompletableFuture<Submitted> packAndUpload(String model, Sources files) {

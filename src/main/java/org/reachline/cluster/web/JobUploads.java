@@ -10,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.LostJobException;
 import org.reachline.cluster.LostReplyException;
 import org.reachline.cluster.RefusedException;
@@ -35,6 +36,9 @@ final class JobUploads implements AutoCloseable {
     private final Map<String, CompletableFuture<String>> sent = new LinkedHashMap<>();
 
     private boolean stopped;
+
+    /** Why an upload has given up on the cluster. The later ones then do not wait for it again. Only the sender uses it. */
+    private @Nullable String unreachable;
 
     JobUploads(Failover members) {
         uploader = new JobUploader(members);
@@ -97,15 +101,23 @@ final class JobUploads implements AutoCloseable {
             batch.add(packed.remove());
             bytes += batch.getLast().spec().size();
         }
+        if (unreachable != null) {
+            UnavailableException unsent = new UnavailableException(unreachable + "; this model was not sent");
+            batch.forEach(job -> job.id().completeExceptionally(unsent));
+            return;
+        }
         try {
             if (maySend(batch)) {
                 uploader.upload(batch);
             }
         } catch (LostReplyException failure) {
+            unreachable = failure.getMessage();
             batch.forEach(job -> job.id()
                     .completeExceptionally(new LostJobException(job.spec().id(), failure)));
         } catch (UnavailableException silence) {
+            unreachable = silence.getMessage();
             // It may be only the reply that was lost.
+
             batch.forEach(job -> job.id()
                     .completeExceptionally(new UnavailableException(
                             silence.getMessage() + "; if the model has arrived all the same, its job is "

@@ -81,7 +81,8 @@ class CredentialFilterTest {
         Sources model = new Sources("m", Map.of("m", MODEL));
         for (Sources sources : List.of(alone, model.withAgainst(alone), model.withFormulas(alone))) {
             try (Submitter command = new Submitter(client, CheckOptions.DEFAULT, sources.against())) {
-                assertThatThrownBy(command.submit("m", () -> sources)::join).hasCauseInstanceOf(ModelException.class);
+                assertThatThrownBy(command.submit("m", () -> sources, Submitter.Submitted::job)::join)
+                        .hasCauseInstanceOf(ModelException.class);
             }
             assertThatThrownBy(client.submit(job(sources))::join).hasMessageContaining("c: not submitted");
             assertThat(raw.ask("POST jobs", SECRET, Json.write(Map.of("sources", sources))))

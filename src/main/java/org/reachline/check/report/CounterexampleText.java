@@ -75,21 +75,14 @@ final class CounterexampleText {
         try {
             model = playback.get().model();
         } catch (UntoldStepsException untold) {
-            return List.of("Its steps cannot be told here, but --traces writes them: " + untold.getMessage());
+            return storedSteps(counterexample, untold);
         }
-        int resumeAt = counterexample.trace().size() - LAST_STEPS;
         TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
-        Playback.End end = playback.get().play(counterexample, step -> {
-            if (step.number() > resumeAt || step.number() <= FIRST_STEPS) {
-                addRows(table, model, step);
-            } else if (step.number() == resumeAt) {
-                table.add(
-                        "...",
-                        "",
-                        Wording.count(resumeAt - FIRST_STEPS, "step") + " left out",
-                        "--traces writes them all");
-            }
-        });
+        Playback.End end = playback.get()
+                .play(
+                        counterexample,
+                        step -> addUnlessLeftOut(
+                                table, counterexample, step.number(), () -> addRows(table, model, step)));
         List<String> lines = new ArrayList<>(table.lines());
         List<String> reasons = reasons(model, counterexample, end);
         lines.add("In the last state:");
@@ -105,6 +98,31 @@ final class CounterexampleText {
                     + ".");
         }
         return lines;
+    }
+
+    /** A result has each step's wait and what fired. Only the model tells what that changed. */
+    private static List<String> storedSteps(Counterexample counterexample, UntoldStepsException untold) {
+        TextTable table = new TextTable(">Step", ">Time", "Fired", "");
+        int count = 0;
+        long time = 0;
+        for (Counterexample.Entry entry : counterexample.trace()) {
+            time += entry.delay();
+            String[] row = {Wording.number(++count), Wording.number(time), Step.action(entry), ""};
+            addUnlessLeftOut(table, counterexample, count, () -> table.add(row));
+        }
+        List<String> lines = new ArrayList<>(table.lines());
+        lines.add(untold.note());
+        return lines;
+    }
+
+    private static void addUnlessLeftOut(TextTable table, Counterexample counterexample, int step, Runnable addRows) {
+        int resumeAt = counterexample.trace().size() - LAST_STEPS;
+        if (step > resumeAt || step <= FIRST_STEPS) {
+            addRows.run();
+        } else if (step == resumeAt) {
+            table.add(
+                    "...", "", Wording.count(resumeAt - FIRST_STEPS, "step") + " left out", "--traces writes them all");
+        }
     }
 
     private static List<String> reasons(Model model, Counterexample counterexample, Playback.End end) {

@@ -39,6 +39,10 @@ public record Step(
 
     /** Returns the transitions fired, or the switch taken. */
     public String action() {
+        return action(entry);
+    }
+
+    static String action(Counterexample.@Nullable Entry entry) {
         if (entry == null) {
             return "(start)";
         }

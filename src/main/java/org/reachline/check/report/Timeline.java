@@ -34,9 +34,7 @@ public final class Timeline {
      */
     public static void write(Model model, Counterexample counterexample, JsonGenerator json) throws IOException {
         Owners owners = new Owners(model);
-        json.writeStartObject();
-        json.writeStringField("title", CounterexampleText.heading(counterexample));
-        json.writeArrayFieldStart("moments");
+        begin(counterexample, json);
         Playback.End end = new Playback(model).play(counterexample, step -> {
             try {
                 json.writeObject(moment(model, owners, step));
@@ -44,11 +42,41 @@ public final class Timeline {
                 throw new UncheckedIOException(e);
             }
         });
+        end(
+                Endings.explain(model, counterexample, end.state()),
+                counterexample.traceLeftOut() == null ? suspects(model, counterexample, end.state()) : List.of(),
+                json);
+    }
+
+    /**
+     * Writes the same for a model that cannot be had. The moments then have no modules, and a configuration only if there is
+     * no switch. The ending gives the cause.
+     */
+    public static void writeStored(Counterexample counterexample, UntoldStepsException untold, JsonGenerator json)
+            throws IOException {
+        String configuration = counterexample.trace().stream().anyMatch(entry -> entry.fire() == null)
+                ? ""
+                : counterexample.configuration();
+        begin(counterexample, json);
+        json.writeObject(new Moment(0, configuration, Step.action(null), false, Map.of()));
+        long time = 0;
+        for (Counterexample.Entry entry : counterexample.trace()) {
+            time += entry.delay();
+            json.writeObject(new Moment(time, configuration, Step.action(entry), entry.fire() == null, Map.of()));
+        }
+        end(List.of(untold.note()), List.of(), json);
+    }
+
+    private static void begin(Counterexample counterexample, JsonGenerator json) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("title", CounterexampleText.heading(counterexample));
+        json.writeArrayFieldStart("moments");
+    }
+
+    private static void end(List<String> ending, List<Suspect> suspects, JsonGenerator json) throws IOException {
         json.writeEndArray();
-        json.writeObjectField("ending", Endings.explain(model, counterexample, end.state()));
-        json.writeObjectField(
-                "suspects",
-                counterexample.traceLeftOut() == null ? suspects(model, counterexample, end.state()) : List.of());
+        json.writeObjectField("ending", ending);
+        json.writeObjectField("suspects", suspects);
         json.writeEndObject();
     }
 

@@ -19,6 +19,7 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Timeline;
+import org.reachline.check.report.UntoldStepsException;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.protocol.JobService;
@@ -28,6 +29,7 @@ import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.platform.transport.Credentials;
 
 /** Maps each request of the API to the job service. Thread-safe. */
@@ -149,7 +151,16 @@ final class ApiRoutes {
                     .skip(index)
                     .findFirst()
                     .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
-            Model model = ModelReader.read(sourcesOf(context));
+            Model model;
+            try {
+                model = ModelReader.read(sourcesOf(context));
+            } catch (ModelException refused) {
+                // An earlier release checked it.
+                UntoldStepsException untold = new UntoldStepsException(String.valueOf(refused.getMessage()));
+                share.keepOnly(ReplyRooms.bytesOfTimeline(found));
+                Replies.sendLarge(context, json -> Timeline.writeStored(found, untold, json));
+                return;
+            }
             share.keepOnly(ReplyRooms.bytesOfTimeline(model, found));
             Replies.sendLarge(context, json -> Timeline.write(model, found, json));
         }

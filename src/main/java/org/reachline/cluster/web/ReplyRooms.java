@@ -37,10 +37,14 @@ record ReplyRooms(TransferRoom results, TransferRoom lists, TransferRoom files, 
                 .mapToLong(
                         each -> (long) each.places().size() + each.transitions().size())
                 .sum();
+        return elements * BYTES_PER_ELEMENT + bytesOfTimeline(found);
+    }
+
+    static long bytesOfTimeline(Counterexample found) {
         long names = found.trace().stream()
                 .mapToLong(
                         entry -> 1L + (entry.fire() == null ? 0 : entry.fire().size()))
                 .sum();
-        return PAGE_BYTES + elements * BYTES_PER_ELEMENT + names * BYTES_PER_NAME;
+        return PAGE_BYTES + names * BYTES_PER_NAME;
     }
 }

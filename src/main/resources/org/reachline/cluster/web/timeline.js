@@ -20,7 +20,7 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
     onchange: () => go(slider.valueAsNumber),
   });
   const switches = moments.flatMap(({ switched, action, configuration }, step) =>
-    switched ? [new Option(`${number(step)}: ${action} → ${configuration}`, step)] : [],
+    switched ? [new Option(`${number(step)}: ${action}${configuration && ` → ${configuration}`}`, step)] : [],
   );
   const jump = element(
     "select",
@@ -36,7 +36,7 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
     const { time, configuration, action, switched } = moments[current];
     slider.value = current;
     jump.value = switched ? current : "";
-    caption.textContent = `Step ${number(current)} of ${number(last)}, time ${number(time)}, in ${configuration}: ${action}`;
+    caption.textContent = `Step ${number(current)} of ${number(last)}, time ${number(time)}${configuration && `, in ${configuration}`}: ${action}`;
     grid.replaceChildren(lanes(moments, suspects, { current, firstRepeated }, go));
     // Only once the table is laid out can the current step be brought beside the names.
     requestAnimationFrame(() => {

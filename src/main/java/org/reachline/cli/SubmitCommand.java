@@ -21,6 +21,7 @@ import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -90,9 +91,11 @@ final class SubmitCommand implements Callable<Integer> {
     private static Result receipt(String model, Submitter.Submitted submitted) {
         try {
             var _ = ModelReader.parse(submitted.sources().unpack());
-            return new Result.Pending(model, submitted.job(), Status.QUEUED, Progress.NONE);
         } catch (ModelException mistake) {
             return CommandFailures.asResult(model, submitted.job(), mistake);
+        } catch (NoVerdictException | OutOfMemoryError | StackOverflowError _) {
+            // This machine is too small to read the model. The job exists, and its result will tell.
         }
+        return new Result.Pending(model, submitted.job(), Status.QUEUED, Progress.NONE);
     }
 }

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,30 @@ class LargeSubmissionTest {
                             .out()
                             .lines())
                     .hasSize(MODELS);
+        } finally {
+            CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        }
+    }
+
+    @Test
+    void aJobHasItsIdThoughTheCommandHasNoRoomToReadItsModel() throws Exception {
+        Files.writeString(
+                folder.resolve("wide.tnces"),
+                "module M { place a = 1, b  transition t : a -> b }\nconfiguration Line {\n%s}"
+                        .formatted(IntStream.range(0, 90_000)
+                                .mapToObj("instance i%d : M\n"::formatted)
+                                .collect(Collectors.joining())));
+        try {
+            CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
+            CommandRun run = CommandRun.launch(
+                    folder,
+                    "env",
+                    "REACHLINE_JAVA_OPTIONS=-Xmx128m -Xmn16m",
+                    Main.launcher(),
+                    "submit",
+                    "wide.tnces",
+                    "--cluster=cluster/cluster.json");
+            assertThat(run.expect(0).out()).isNotBlank();
         } finally {
             CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
         }

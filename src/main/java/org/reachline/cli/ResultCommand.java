@@ -3,6 +3,7 @@ package org.reachline.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import org.reachline.check.Result;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.KnownByName;
+import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
@@ -63,10 +65,18 @@ final class ResultCommand implements Callable<Integer> {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
             List<Ticket> tickets = new ArrayList<>();
-            int exitCode = reporting.report(spec.commandLine(), () -> {
-                tickets(jobs, watcher).stream().map(knownByName::applyTo).forEach(tickets::add);
-                return tickets;
-            });
+            int exitCode = reporting.report(
+                    spec.commandLine(),
+                    () -> {
+                        tickets(jobs, watcher).stream()
+                                .map(knownByName::applyTo)
+                                .forEach(tickets::add);
+                        return tickets;
+                    },
+                    result -> summaryOf(result.job(), client)
+                            .map(JobSummary::owner)
+                            .filter(owner -> !owner.equals(Submitter.ownerOf(client)))
+                            .orElse(""));
             for (int job = 0; job < tickets.size() && otherEnding == null; job++) {
                 if (tickets.get(job).result().state() == Future.State.SUCCESS
                         && tickets.get(job).result().resultNow() instanceof Result.Unanswered) {
@@ -79,17 +89,21 @@ final class ResultCommand implements Callable<Integer> {
 
     /** A job without a verdict may have got one in another copy of the catalog. */
     private void mentionOtherEndings(String job, ClusterClient client) {
-        for (JobSummary summary :
-                client.jobs(new JobQuery(null, Set.of(), null, null, null, 1, new JobQuery.Search(job, null, null)))) {
-            int number = 0;
-            for (JobSummary.OtherEnding other : summary.otherEndings()) {
-                spec.commandLine()
-                        .getErr()
-                        .println(
-                                "reachline: job %s was %s in another copy of the catalog; --other-ending %s prints that"
-                                        .formatted(job, other.status().word(), ++number));
-            }
+        int number = 0;
+        for (JobSummary.OtherEnding other :
+                summaryOf(job, client).map(JobSummary::otherEndings).orElse(List.of())) {
+            spec.commandLine()
+                    .getErr()
+                    .println("reachline: job %s was %s in another copy of the catalog; --other-ending %s prints that"
+                            .formatted(job, other.status().word(), ++number));
         }
+    }
+
+    private static Optional<JobSummary> summaryOf(String job, ClusterClient client) {
+        return client
+                .jobs(new JobQuery(null, Set.of(), null, null, null, 1, new JobQuery.Search(job, null, null)))
+                .stream()
+                .findFirst();
     }
 
     private List<Ticket> tickets(List<String> jobs, JobWatcher watcher) {

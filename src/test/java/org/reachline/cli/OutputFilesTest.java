@@ -228,4 +228,16 @@ class OutputFilesTest {
         Files.createDirectories(file.getParent());
         return Files.writeString(file, text);
     }
+
+    @Test
+    void namesakesInDifferentFoldersKeepTheirTraces() throws Exception {
+        for (String engineer : List.of("ada", "bob", "ada")) {
+            Path checkout = Files.createDirectories(folder.resolve(engineer));
+            Files.writeString(checkout.resolve("main.tnces"), Models.PUSHER);
+            CommandRun.reachline(
+                            checkout, "check", "main.tnces", "--traces=../found", "--data=../data", "--memory=100m")
+                    .expect(1);
+        }
+        assertThat(folder.resolve("found").toFile().list()).hasSize(2);
+    }
 }

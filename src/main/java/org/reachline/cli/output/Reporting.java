@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Finding;
@@ -31,6 +32,7 @@ import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.model.Model;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.ThreadPools;
@@ -90,7 +92,13 @@ public final class Reporting {
      * code.
      */
     public int report(CommandLine command, Supplier<List<Ticket>> work) throws IOException {
-        TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces);
+        return report(command, work, _ -> "");
+    }
+
+    /** The same for jobs that may be those of others. {@code otherOwner} names that one, and is empty for the user's own. */
+    public int report(CommandLine command, Supplier<List<Ticket>> work, Function<Result, String> otherOwner)
+            throws IOException {
+        TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces, otherOwner);
         ExecutorService writers = ThreadPools.queueing(
                 "report-", Math.min(MOST_WRITERS, Runtime.getRuntime().availableProcessors()));
         try (OutputFile junitFile = junit == null ? null : new OutputFile(junit, OutputKind.JUNIT)) {
@@ -106,7 +114,7 @@ public final class Reporting {
                     if (traceFolder != null) {
                         try {
                             traceFolder.write(report.result());
-                        } catch (IOException e) {
+                        } catch (IOException | UnavailableException e) {
                             exitCode = Math.max(exitCode, CommandFailures.report(e, command.getErr()));
                         }
                     }

@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.reachline.platform.store.DurableFiles;
 
 /**
@@ -25,16 +24,16 @@ import org.reachline.platform.store.DurableFiles;
  * a run of spaces and tabs after the JSON.
  */
 final class TraceFile {
-    private static final String MODEL_ATTRIBUTE = "reachline.model";
-    private static final Pattern LEADING_DOTS = Pattern.compile("^(\\./)+");
+    private static final String MODEL_ATTRIBUTE = "reachline.origin";
+
     private static final int BLANKS = Long.SIZE;
 
     private final Path file;
     private final HashCode mark;
 
-    TraceFile(Path file, String model) {
+    TraceFile(Path file, String origin) {
         this.file = file;
-        mark = Hashing.sha256().hashString(LEADING_DOTS.matcher(model).replaceFirst(""), UTF_8);
+        mark = Hashing.sha256().hashString(origin, UTF_8);
     }
 
     /** Returns false if the name is taken by anything but a counterexample of this model, or one without a mark. */

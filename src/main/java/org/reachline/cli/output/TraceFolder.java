@@ -3,17 +3,21 @@ package org.reachline.cli.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
@@ -32,14 +36,17 @@ final class TraceFolder {
             Pattern.compile("[^./]+\\.[^./]+\\.(deadlock|(invariant|property)-[^./]*)(\\.\\d+)?\\.json");
 
     private final Path folder;
+    private final Function<Result, String> otherOwner;
     private final Set<String> used = new HashSet<>();
 
-    TraceFolder(Path folder) throws IOException {
+    TraceFolder(Path folder, Function<Result, String> otherOwner) throws IOException {
+        this.otherOwner = otherOwner;
         this.folder = Files.createDirectories(folder);
     }
 
     void write(Result result) throws IOException {
         String model = result.model().replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
+        Supplier<String> origin = Suppliers.memoize(() -> originOf(result));
         for (Counterexample found : Findings.counterexamples(result)) {
             if (found.traceLeftOut() != null) {
                 continue;
@@ -53,7 +60,7 @@ final class TraceFolder {
                     + "." + part(finding);
             String json = Json.write(found);
             String name = stem;
-            for (int copy = 2; !tryToWrite(name, result.model(), json); copy++) {
+            for (int copy = 2; !tryToWrite(name, origin.get(), json); copy++) {
                 name = stem + "." + copy;
             }
         }
@@ -64,10 +71,25 @@ final class TraceFolder {
         return NAME.matcher(path.toString()).matches();
     }
 
-    private boolean tryToWrite(String name, String model, String json) throws IOException {
+    /** Tells a model from its namesakes of other owners and in other folders. It stays the same if model and traces move together. */
+    private String originOf(Result result) {
+        String model = result.model();
+        try {
+            model = Path.of(folder.toString())
+                    .toAbsolutePath()
+                    .normalize()
+                    .relativize(Path.of(model).toAbsolutePath().normalize())
+                    .toString();
+        } catch (InvalidPathException _) {
+            // The API takes any text as a model's name.
+        }
+        return otherOwner.apply(result) + "\n" + model;
+    }
+
+    private boolean tryToWrite(String name, String origin, String json) throws IOException {
         // Some file systems ignore case.
         return used.add(name.toLowerCase(Locale.ROOT))
-                && new TraceFile(folder.resolve(name + ".json"), model).tryToWrite(json);
+                && new TraceFile(folder.resolve(name + ".json"), origin).tryToWrite(json);
     }
 
     /** Of a long text it keeps both ends, where the paths of revisions differ, and a digest for the rest. */

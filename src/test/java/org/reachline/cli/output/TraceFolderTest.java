@@ -7,8 +7,10 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,12 +35,23 @@ class TraceFolderTest {
                 .hasSize(2);
     }
 
+    @Test
+    void namesakesOfDifferentOwnersKeepTheirTraces() throws IOException {
+        Iterator<String> owners = List.of("ada", "bob", "ada").iterator();
+        assertThat(tracesOf(owners::next, "main.tnces", "main.tnces", "./main.tnces"))
+                .hasSize(2);
+    }
+
     private List<String> tracesOf(String... models) throws IOException {
+        return tracesOf(() -> "", models);
+    }
+
+    private List<String> tracesOf(Supplier<String> owners, String... models) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(folder.resolve("traces.zip"), Map.of("create", true));
                 LocalChecker checker = new LocalChecker(folder.resolve("data"), 1, 1 << 28)) {
             Path traces = archive.getPath("traces");
             for (String model : models) {
-                new TraceFolder(traces)
+                new TraceFolder(traces, _ -> owners.get())
                         .write(checker.check(
                                         model,
                                         () -> ModelReader.parse(Models.sources(Models.PUSHER)),

@@ -1,5 +1,8 @@
 package org.reachline.explore.coordinator;
 
+import java.util.stream.Stream;
+import org.reachline.explore.message.StoredFile;
+import java.util.Optional;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +39,7 @@ final class CheckpointChooser {
     private final Set<Peer> givenUp = new LinkedHashSet<>();
     private long patienceNanos;
     private @Nullable FileFinder finder;
+ 
 
     CheckpointChooser(
             SearchSession session,
@@ -50,8 +54,8 @@ final class CheckpointChooser {
 
     /** Gives the newest checkpoint that is not known to be damaged, or the empty one. */
     void findNewest(Consumer<Manifest> then) {
-        checkpoints.committed().stream()
-                .filter(pointer -> !unusable.contains(pointer))
+ 
+        checkpoints.committed().stream().filter(pointer -> !unusable.contains(pointer))
                 .findFirst()
                 .ifPresentOrElse(pointer -> read(pointer, then), () -> {
                     noteBasis("nothing");
@@ -59,7 +63,14 @@ final class CheckpointChooser {
                 });
     }
 
-    /** Returns the patience for the files of the checkpoint that was found last. */
+    /** Gives a stranded checkpoint whose holders are back, if it is whole. */
+ void returnTo(Pointer pointer, Consumer<Manifest> then) {
+   lostFiles.clear();
+   givenUp.clear();
+   read(pointer, then);
+ }
+
+/** Returns the patience for the files of the checkpoint that was found last. */
     ReaderPatience patience() {
         return new ReaderPatience(patienceNanos, List.copyOf(givenUp));
     }
@@ -90,9 +101,16 @@ final class CheckpointChooser {
                 coordinator,
                 patience(),
                 group.stream().map(Assignment.Member::peer).toList());
-        Runnable tryOlder = () -> {
-            LOG.warn("checkpoint {} is damaged or lost", pointer.id().manifest());
-            givenUp.addAll(reading.givenUp());
+        Consumer<StoredFile> tryOlder = missing -> {
+ givenUp.addAll(reading.givenUp());
+ List<String> silent = missing.holders().stream().map(Peer::name).filter(name -> givenUp.stream().anyMatch(peer -> peer.name().equals(name))).toList();
+ if (silent.isEmpty()) {
+   LOG.warn("checkpoint {} is damaged or lost", pointer.id().manifest());
+   checkpoints.writeOff(pointer);
+ } else {
+   LOG.warn("checkpoint {} is set aside while {} do not answer", pointer.id().manifest(), silent);
+   checkpoints.strand(pointer, missing);
+ }
             unusable.add(pointer);
             findNewest(then);
         };
@@ -102,14 +120,14 @@ final class CheckpointChooser {
                 bytes -> {
                     Manifest manifest = Manifest.read(bytes);
                     checkpoints.learn(pointer, manifest);
-                    if (manifest.files().stream().anyMatch(file -> lostFiles.contains(file.name()))) {
-                        tryOlder.run();
+                    Optional<StoredFile> missing = manifest.files().stream().filter(file -> lostFiles.contains(file.name())).findFirst();
+ if (missing.isPresent()) { tryOlder.accept(missing.orElseThrow());
                     } else {
                         noteBasis(pointer.id().manifest());
                         checkpoints.resume(pointer, manifest);
                         then.accept(manifest);
                     }
                 },
-                tryOlder);
+                () -> tryOlder.accept(pointer.manifest()));
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.message.SearchParty;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -25,7 +27,7 @@ import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.transport.Peer;
 
 /**
- * Keeps the newest checkpoint on two nodes that stay, in every phase of an attempt. It asks the holders now and then what they have,
+ * Keeps the newest usable checkpoint on two nodes that stay, in every phase of an attempt. It asks the holders now and then what they have,
  * copies the files that have lost one, and commits the checkpoint again with their new holders. Used by the coordinator's thread.
  */
 final class CheckpointMender {
@@ -36,7 +38,7 @@ final class CheckpointMender {
     private final SearchSession session;
     private final Actor coordinator;
     private final Checkpoints checkpoints;
-    private final WorkerRoster roster;
+    private final Supplier<List<SearchParty>> workers;
 
     /** The new holders of the watched checkpoint's files, by their names. */
     private final Map<String, List<Peer>> moved = new HashMap<>();
@@ -50,15 +52,15 @@ final class CheckpointMender {
     private long dueNanos;
     private boolean working;
 
-    CheckpointMender(SearchSession session, Actor coordinator, Checkpoints checkpoints, WorkerRoster roster) {
+    CheckpointMender(SearchSession session, Actor coordinator, Checkpoints checkpoints, Supplier<List<SearchParty>> workers) {
         this.session = session;
         this.coordinator = coordinator;
         this.checkpoints = checkpoints;
-        this.roster = roster;
+        this.workers = workers;
     }
 
     void advance() {
-        Checkpoints.Saved newest = checkpoints.newest().orElse(null);
+        Checkpoints.Saved newest = checkpoints.basis().orElse(null);
         if (working || newest == null || checkpoints.busy()) {
             return;
         }
@@ -148,7 +150,7 @@ final class CheckpointMender {
 
     private boolean mayRecommit(Checkpoints.Saved saved) {
         return !checkpoints.busy()
-                && checkpoints.newest().map(Checkpoints.Saved::pointer).equals(Optional.of(saved.pointer()));
+                && checkpoints.basis().map(Checkpoints.Saved::pointer).equals(Optional.of(saved.pointer()));
     }
 
     private CompletableFuture<List<Peer>> copyFile(StoredFile file) {
@@ -166,7 +168,7 @@ final class CheckpointMender {
     }
 
     private List<Peer> targets() {
-        return CopyTargets.of(session.environment().self(), roster.ready(), session.plan()).stream()
+        return CopyTargets.of(session.environment().self(), workers.get(), session.plan()).stream()
                 .sorted(Comparator.comparing(silentBefore::contains))
                 .toList();
     }

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.Supplier;
+import java.util.Comparator;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayDeque;
@@ -38,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Saves a run's checkpoints. A manifest is written once all its files are durable, and committed once it is durable
- * itself. Each new checkpoint deletes all but the two before it. Used by the coordinator's thread.
+ * itself. Each new checkpoint deletes all but the two before it, and the stranded ones that it has not overtaken. Used by the coordinator's thread.
  */
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
@@ -46,14 +48,17 @@ final class Checkpoints {
     private final SearchSession session;
     private final Actor coordinator;
     private final CheckpointLog log;
-    private final WorkerRoster roster;
+    private final Supplier<List<SearchParty>> workers;
     private final Deque<Pointer> committed;
     private final Map<Pointer, List<StoredFile>> filesOf = new HashMap<>();
 
     /** Log files that no checkpoint has, of workers that own nothing. Once they own shards again, they list them again. */
     private final Set<StoredFile> idleLogs = new LinkedHashSet<>();
 
-    /** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
+    /** The furthest first. Every new entry of the log names them, so that they outlast the attempt. */
+ private final List<Pointer.Stranded> stranded = new ArrayList<>();
+
+/** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
     private @Nullable CheckpointId inDoubt;
 
     /** The one that the search has last saved or resumed. */
@@ -75,13 +80,31 @@ final class Checkpoints {
             List<List<FileRange>> parts,
             List<Sample> weights) {}
 
-    Checkpoints(SearchSession session, Actor coordinator, CheckpointLog log, WorkerRoster roster) {
-        this.roster = roster;
+    Checkpoints(SearchSession session, Actor coordinator, CheckpointLog log, Supplier<List<SearchParty>> workers) {
+ this.workers = workers;
         this.session = session;
         this.coordinator = coordinator;
         this.log = log;
         committed = new ArrayDeque<>(Pointer.readAll(log.entries()));
-    }
+ if (!committed.isEmpty()) { stranded.addAll(committed.getFirst().stranded()); }
+ }
+
+ List<Pointer.Stranded> stranded() { return List.copyOf(stranded); }
+
+ /** Keeps a checkpoint whose holders may yet return. */
+ void strand(Pointer pointer, StoredFile missing) {
+   writeOff(pointer);
+   stranded.add(pointer.strandedBy(missing));
+   stranded.sort(Comparator.comparingLong(one -> -one.pointer().states()));
+   if (stranded.size() > CheckpointLog.KEPT) { stranded.removeLast(); }
+ }
+
+ /** Notes that a checkpoint cannot be read. */
+ void writeOff(Pointer pointer) {
+   stranded.removeIf(one -> one.pointer().manifest().equals(pointer.manifest()));
+   if (basis != null && basis.pointer().equals(pointer)) { basis = null; }
+ }
+
 
     /** Returns the checkpoints whose files are kept, newest first. */
     List<Pointer> committed() {
@@ -98,15 +121,14 @@ final class Checkpoints {
         basis = new Saved(pointer, manifest);
     }
 
-    /** Returns the newest checkpoint, if the search stands on it. */
-    Optional<Saved> newest() {
-        return Optional.ofNullable(basis).filter(saved -> saved.pointer().equals(committed.peekFirst()));
+    /** Returns the checkpoint that the search stands on. */
+Optional<Saved> basis() { return Optional.ofNullable(basis);
     }
 
-    /** Commits the newest checkpoint again, with a manifest that names other holders. */
-    void recommit(Saved newest, Manifest mended, List<Peer> targets) {
+    /** Commits a checkpoint again, with a manifest that names other holders. */
+    void recommit(Saved saved, Manifest mended, List<Peer> targets) {
         checkState(!busy(), "a checkpoint is under way");
-        CheckpointId id = newest.pointer().id();
+        CheckpointId id = saved.pointer().id();
         write(id, id.manifestBy(new CheckpointId(session.attempt(), ++lastNumber)), mended, targets);
     }
 
@@ -146,6 +168,7 @@ final class Checkpoints {
             superseded.add(old.manifest());
             superseded.addAll(Objects.requireNonNullElse(filesOf.remove(old), List.of()));
         }
+ List<Pointer> kept = Stream.concat(committed.stream(), stranded.stream().map(Pointer.Stranded::pointer)).toList();
         // A file that was copied again has other holders in later checkpoints.
         Set<String> needed = filesOf.values().stream()
                 .flatMap(List::stream)
@@ -154,18 +177,18 @@ final class Checkpoints {
         superseded.removeIf(file -> needed.contains(file.name()));
         Sweep sweep = new Sweep(
                 next,
-                Stream.concat(committed.stream().map(Pointer::id), Stream.ofNullable(inDoubt))
+                Stream.concat(kept.stream().map(Pointer::id), Stream.ofNullable(inDoubt))
                         .toList());
         Set<Peer> others = new LinkedHashSet<>(session.plan().spares());
         others.add(session.environment().self());
-        List<String> liveLogs = roster.ready().stream()
+        List<String> liveLogs = workers.get().stream()
                 .map(seat -> CheckpointId.logPrefix(session.attempt(), seat.number()))
                 .toList();
         for (StoredFile file : superseded) {
             others.addAll(file.holders());
             if (liveLogs.stream().anyMatch(file.name()::startsWith)) {
                 idleLogs.add(file);
-            } else if (!sweep.removes(file.name()) && filesOf.keySet().containsAll(committed)) {
+            } else if (!sweep.removes(file.name()) && stranded.isEmpty() && filesOf.keySet().containsAll(committed)) {
                 // It is from the log of a worker that has left.
                 session.files().delete(file.name(), file.holders());
             }
@@ -218,10 +241,11 @@ final class Checkpoints {
     private void write(CheckpointId id, String name, Manifest manifest, List<Peer> targets) {
         committing = true;
         RunFiles files = session.files();
+ List<Pointer.Stranded> ahead = stranded.stream().filter(one -> one.pointer().states() >= manifest.states()).toList();
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
                 .thenApply(holders ->
-                        new Pointer(Release.version(), id, new StoredFile(name, holders), manifest.busyNanos()));
+                        new Pointer(Release.version(), id, new StoredFile(name, holders), manifest.busyNanos(), manifest.states(), ahead));
         coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
     }
 
@@ -239,6 +263,7 @@ final class Checkpoints {
                     inDoubt = null;
                     learn(pointer, manifest);
                     committed.push(pointer);
+ stranded.removeIf(one -> one.pointer().states() < pointer.states());
                     resume(pointer, manifest);
                 },
                 this::giveUp);

@@ -38,7 +38,7 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
- * turn out to be lost, or from the beginning if the encoding is outgrown. It also starts new ones if {@link Scouting} finds a better encoding. A {@link SearchController}
+ * turn out to be lost, or from the beginning if the encoding is outgrown. It also starts new ones if {@link Scouting} finds a better encoding, or the {@link StrandedWatch} a further checkpoint. A {@link SearchController}
  * takes them to the counts, and {@link AfterCount} on
  * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a
  * verdict. With a core to spare, it begins on those paths during the search.
@@ -58,6 +58,7 @@ public final class Coordinator extends Actor {
     private final Checkpoints checkpoints;
     private final CheckpointChooser recovery;
     private final CheckpointMender mender;
+ private final StrandedWatch stranded;
     private final SpillPolicy spill;
     private final SearchTotals ledger = new SearchTotals();
     private final SearchControl handle;
@@ -123,8 +124,9 @@ public final class Coordinator extends Actor {
         handle.checkpointEvery(options.checkpointMillis());
         waves = new Waves(session, this, this::record);
         roster = new WorkerRoster(session, waves);
-        checkpoints = new Checkpoints(session, this, log, roster);
-        mender = new CheckpointMender(session, this, checkpoints, roster);
+        checkpoints = new Checkpoints(session, this, log, roster::ready);
+        mender = new CheckpointMender(session, this, checkpoints, roster::ready);
+ stranded = new StrandedWatch(session, this, checkpoints);
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
         scouting = new Scouting(session, ledger, handle);
@@ -271,7 +273,11 @@ public final class Coordinator extends Actor {
             proofTried = true;
             session.space().refuseIfUnbounded();
         }
-        long restNanos = waves.advance();
+        stranded.advance();
+ if (phase == Progress.Phase.SEARCHING && !roster.ready().isEmpty()) {
+   stranded.takeFurtherThan(ledger.heldStates()).ifPresent(further -> restartWith(() -> recovery.returnTo(further, this::startFrom)));
+ }
+ long restNanos = waves.advance();
         if (afterCount != null && tracesAreOverdue()) {
             afterCount.end();
             return 0;

@@ -15,8 +15,16 @@ import org.reachline.platform.store.Release;
  *     checkpoint that is misread could still have the right number of states.
  * @param manifest of the checkpoint. One that is mended gets a further one.
  * @param busyNanos the work that the checkpoint saves
+ * @param stranded the checkpoints that are further than this one, or as far, but whose holders were silent
  */
-record Pointer(String release, CheckpointId id, StoredFile manifest, long busyNanos) {
+record Pointer(String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
+    /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
+    record Stranded(Pointer pointer, StoredFile missing) {}
+
+    Stranded strandedBy(StoredFile missing) {
+        return new Stranded(new Pointer(release, id, manifest, busyNanos, states, List.of()), missing);
+    }
+
 
     /** Reads the entries of a log, and passes over those of another build. */
     static List<Pointer> readAll(List<byte[]> entries) {

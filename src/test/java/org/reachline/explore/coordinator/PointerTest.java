@@ -20,10 +20,10 @@ class PointerTest {
 
     @Test
     void onlyTheBuildThatWroteACheckpointResumesIt() {
-        Pointer own = new Pointer(Release.version(), ID, MANIFEST, 9);
+        Pointer own = new Pointer(Release.version(), ID, MANIFEST, 9, 0, List.of());
         List<byte[]> entries = List.of(
                 Cbor.write(new NumberedPointer(5, ID, MANIFEST.holders(), 9)),
-                Cbor.write(new Pointer(Release.version() + "0", ID, MANIFEST, 9)),
+                Cbor.write(new Pointer(Release.version() + "0", ID, MANIFEST, 9, 0, List.of())),
                 Cbor.write(own));
         assertThat(Pointer.readAll(entries)).containsExactly(own);
     }

@@ -49,7 +49,7 @@ class RecoveryTest {
 
     private long resumedStates(Exploration exploration) {
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
-        assertThat(exploration.outcome()).isCompleted();
+        assertThat(exploration.outcome()).isCompleted(); System.out.println("DBG "+world.timeline.nowNanos()/1e9+" "+world.catalog.commits());
         Outcomes.assertRight(task, exploration.outcome().join());
         assertThat(world.breaches).isEmpty();
         return exploration.outcome().join().work().resumedStates();
@@ -63,9 +63,7 @@ class RecoveryTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "holders that are silent for long cannot be told from destroyed ones",
-            failsWith = "resumed states")
+    
     void holdersThatAreAwayForMinutesCostNoWork() {
         assertThat(resumedStates(resumeWithout(holders, Duration.ofMinutes(3))))
                 .as("resumed states")

@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.cluster.protocol.LeaderOrder;
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,6 +90,9 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
+ public void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) { explorer.keep(order.run(), order.number(), order.spares(), checkpoints); }
+
+@Override
     public void abort(String run, long attempt) {
         explorer.abort(run, attempt);
     }
@@ -104,10 +108,10 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
-    public void useStoreNodes(List<Peer> nodes) {
+    public void useNodes(List<Peer> nodes, List<Peer> spared) {
         storeNodes = List.copyOf(nodes);
         sharesMachine = nodes.stream().anyMatch(node -> node.host().equals(self.host()) && node.port() != self.port());
-        explorer.useStandIns(nodes);
+        explorer.useStandIns(nodes, spared);
     }
 
     @Override

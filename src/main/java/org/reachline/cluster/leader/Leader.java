@@ -126,7 +126,7 @@ public final class Leader {
                         lead.catalogMembers().get(),
                         scheduler.backgroundNodes().stream()
                                 .sorted(Comparator.comparing(Peer::name))
-                                .toList());
+                                .toList(), scheduler.sparedNodes());
             }
         }
     }

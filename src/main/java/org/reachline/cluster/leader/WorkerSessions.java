@@ -125,10 +125,10 @@ final class WorkerSessions {
     }
 
     /** Tells every worker, and each that joins later, unless they know. */
-    void publish(List<Peer> catalog, List<Peer> store) {
-        if (!published.equals(List.of(catalog, store))) {
-            published = List.of(catalog, store);
-            LeaderOrder.Directory latest = LeaderOrder.Directory.of(catalog, store);
+    void publish(List<Peer> catalog, List<Peer> store, List<Peer> spared) {
+        if (!published.equals(List.of(catalog, store, spared))) {
+            published = List.of(catalog, store, spared);
+            LeaderOrder.Directory latest = LeaderOrder.Directory.of(catalog, store, spared);
             directory = Optional.of(latest);
             byNumber.values().forEach(session -> send(session, latest));
         }

@@ -11,10 +11,10 @@ public sealed interface LeaderOrder extends SessionMessage {
     /** What concerns a task, or a job that the worker already drives. */
     sealed interface OnWork extends LeaderOrder {}
 
-    /** Names the catalog's members, and the nodes that hold the store. Every node gets the names of all, so they are packed, once. */
-    record Directory(List<Peer> catalog, Packed store) implements LeaderOrder {
-        public static Directory of(List<Peer> catalog, List<Peer> store) {
-            return new Directory(catalog, Packed.ofValue(store));
+    /** Names the catalog's members, the nodes that hold the store, and those in session that are spared that. Every node gets the names of all, so they are packed, once. */
+    record Directory(List<Peer> catalog, Packed store, List<Peer> spared) implements LeaderOrder {
+        public static Directory of(List<Peer> catalog, List<Peer> store, List<Peer> spared) {
+            return new Directory(catalog, Packed.ofValue(store), spared);
         }
 
         public List<Peer> unpackStore() {
@@ -60,7 +60,10 @@ public sealed interface LeaderOrder extends SessionMessage {
         }
     }
 
-    /** Move an attempt to this group, in place. Its first member stays. */
+    /** Replace the lost copies of a waiting run's checkpoint. The number is one of the attempts', and is dropped as theirs are, or with the session. */
+ record Keep(String run, long number, List<Peer> spares, List<byte[]> checkpoints) implements OnWork {}
+
+/** Move an attempt to this group, in place. Its first member stays. */
     record Resize(long attempt, List<Assignment.Member> members) implements OnWork {}
 
     /** A node that was taken from an attempt is lost. Only its coordinator knows whether that had handed everything over. */

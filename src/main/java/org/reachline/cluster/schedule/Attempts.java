@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -84,8 +85,7 @@ final class Attempts {
     }
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
-        lastNumber = Math.max(lastNumber, numbering.first()) + 1;
-        Attempt attempt = seat(run, lastNumber, run.task.payer(), seats, guest);
+        Attempt attempt = seat(run, nextNumber(), run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
@@ -112,7 +112,9 @@ final class Attempts {
         log.announceIfNotable(attempt, environment.nowMillis());
     }
 
-    void resize(Attempt attempt, List<AttemptSeat> seats) {
+    long nextNumber() { lastNumber = Math.max(lastNumber, numbering.first()) + 1; return lastNumber; }
+
+void resize(Attempt attempt, List<AttemptSeat> seats) {
         if (!seats.equals(attempt.seats())) {
             log.announce(attempt, environment.nowMillis());
             attempt.moveTo(seats, environment.nowMillis());
@@ -180,9 +182,11 @@ final class Attempts {
         }
         CheckpointLedger.Mark mark =
                 new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
-        environment.when(
-                runs.commit(attempt.run, mark, commit.entry()),
-                _ -> attempt.coordinator().send(new LeaderOrder.Committed(attempt.number, commit.index())),
+        acknowledge(attempt.coordinator(), commit, runs.commit(attempt.run, mark, commit.entry()));
+ }
+
+ void acknowledge(WorkerHost sender, Report.Commit commit, CompletableFuture<Void> durable) {
+ environment.when(durable, _ -> sender.send(new LeaderOrder.Committed(commit.attempt(), commit.index())),
                 failure -> LOG.debug("A write of a checkpoint failed", failure));
     }
 
@@ -399,6 +403,7 @@ final class Attempts {
         attempt.guest = guest;
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
+ run.lastAttempt = number;
         runs.begin(run.task);
         run.inheritsTurn = false;
         byNumber.put(number, attempt);

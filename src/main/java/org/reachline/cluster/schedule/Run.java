@@ -49,7 +49,10 @@ final class Run {
     @Nullable
     Attempt attempt;
 
-    /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
+    /** The number of its latest attempt. */
+ long lastAttempt;
+
+/** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
     List<WorkerHost> formerHosts = List.of();
 
     /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */

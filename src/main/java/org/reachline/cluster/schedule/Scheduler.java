@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Set;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
@@ -49,7 +50,8 @@ public final class Scheduler {
     private final MethodTurns turns;
     private final ExpressLane express;
     private final Evacuation evacuation;
-    private final Takeover takeover;
+    private final CheckpointKeepers keepers;
+private final Takeover takeover;
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
@@ -66,7 +68,8 @@ public final class Scheduler {
         turns = new MethodTurns(fleet, runs, attempts);
         express = new ExpressLane(fleet, attempts);
         evacuation = new Evacuation(fleet, runs, attempts, drivers);
-        takeover = new Takeover(now());
+        keepers = new CheckpointKeepers(lead.checkpoints(), fleet, runs, attempts, orphans);
+takeover = new Takeover(now());
         lead.jobs()
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
@@ -191,7 +194,8 @@ public final class Scheduler {
         orphans.review(drivers.driven() + drivers.undriven() > 0, now());
         drivers.review();
         if (!takingOver) {
-            drivers.endOverdue();
+            keepers.review(now());
+drivers.endOverdue();
             drivers.all().forEach(job -> job.leftovers(now()).forEach(task -> withdraw(job, task)));
         }
         attempts.review();
@@ -223,7 +227,12 @@ public final class Scheduler {
         return fleet.sparingMembers(fleet.all()).stream().map(WorkerHost::peer).toList();
     }
 
-    public List<ClusterStatus.NodeStatus> nodes() {
+    /** Returns all the others. */
+ public List<Peer> sparedNodes() {
+ Set<WorkerHost> background = Set.copyOf(fleet.sparingMembers(fleet.all()));
+ return fleet.all().stream().filter(host -> !background.contains(host)).map(WorkerHost::peer).toList(); }
+
+public List<ClusterStatus.NodeStatus> nodes() {
         return fleet.all().stream().map(WorkerHost::status).toList();
     }
 
@@ -347,8 +356,7 @@ public final class Scheduler {
                     host.send(new LeaderOrder.DropAttempt(spec.runName(), spec.number()));
                 }
             }
-            case Report.Commit commit ->
-                ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
+            case Report.Commit commit -> { if (!keepers.commit(commit)) { ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit)); } }
             case Report.Sighted sighted ->
                 ofCurrent(
                         sighted.run(),

@@ -26,7 +26,7 @@ import org.reachline.platform.transport.Peer;
  * An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's
  * thread.
  */
-final class CoordinatedAttempt implements CheckpointLog {
+final class CoordinatedAttempt  {
     /** Most attempts are over by then, and so never tell of their sightings. */
     private static final long SIGHTINGS_MILLIS = 500;
 
@@ -36,15 +36,13 @@ final class CoordinatedAttempt implements CheckpointLog {
     /** Most compositions that lose to a search are given up within this time. */
     private static final long TRIAL_MILLIS = 2_000;
 
-    private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
+    
 
-    private final List<byte[]> checkpoints;
+    final ReportedCheckpoints checkpoints;
     private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
-    private final SortedMap<Integer, PendingCommit> pending = new TreeMap<>();
     private final long startedMillis;
     private AttemptSpec spec;
-    private int commits;
     private int toldSightings;
     private Optional<Answer> toldInterim = Optional.empty();
     private long lookedAtMillis;
@@ -53,7 +51,7 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     CoordinatedAttempt(LeaderOrder.Start order, ClusterEnvironment environment, Consumer<Report> reports) {
         this.spec = order.attempt();
-        this.checkpoints = order.checkpoints();
+        this.checkpoints = new ReportedCheckpoints(spec.task().run(), spec.number(), order.checkpoints(), environment, reports);
         this.environment = environment;
         this.reports = reports;
         startedMillis = environment.nowMillis();
@@ -62,7 +60,7 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     void start(TaskEngine engine) {
         try {
-            Engine.Coordinator started = engine.start(spec, this);
+            Engine.Coordinator started = engine.start(spec, checkpoints);
             coordinator = Optional.of(started);
             environment.when(started.ending(), this::end, failure -> end(crash(failure)));
         } catch (RuntimeException | Error failure) {
@@ -132,41 +130,18 @@ final class CoordinatedAttempt implements CheckpointLog {
             coordinator.ifPresent(Engine.Coordinator::cancel);
         }
         coordinator = Optional.empty();
-        pending.values().forEach(commit -> refuse(commit.durable()));
+        checkpoints.close();
     }
 
-    void committed(int index) {
-        Optional.ofNullable(pending.remove(index))
-                .ifPresent(commit -> commit.durable().complete(null));
-    }
+    
 
     /** Says it all again, in a new session. */
     void repeat() {
         reports.accept(new Report.Running(spec));
         toldSightings = 0;
         toldInterim = Optional.empty();
-        pending.values().forEach(commit -> reports.accept(commit.report()));
+        checkpoints.repeat();
         ended.ifPresent(reports);
-    }
-
-    @Override
-    public List<byte[]> entries() {
-        return checkpoints;
-    }
-
-    @Override
-    public CompletableFuture<Void> commit(byte[] entry) {
-        CompletableFuture<Void> durable = new CompletableFuture<>();
-        environment.execute(() -> {
-            if (coordinator.isEmpty()) {
-                refuse(durable);
-                return;
-            }
-            Report.Commit report = new Report.Commit(spec.task().run(), spec.number(), commits++, entry);
-            pending.put(report.index(), new PendingCommit(report, durable));
-            reports.accept(report);
-        });
-        return durable;
     }
 
     private void end(TaskEnding ending) {
@@ -186,9 +161,5 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     private static TaskEnding crash(Throwable failure) {
         return new TaskEnding.Crashed(Failures.describe(failure));
-    }
-
-    private static void refuse(CompletableFuture<Void> durable) {
-        durable.completeExceptionally(new InterruptedAttemptException("the leader has ended this attempt"));
     }
 }

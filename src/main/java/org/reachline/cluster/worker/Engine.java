@@ -22,7 +22,8 @@ public interface Engine extends TaskEngine {
     /** Starts to split a job into tasks and to join their answers. The time in its result includes its age so far, and its time limit what is spent. */
     Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests);
 
-    void useStoreNodes(List<Peer> nodes);
+    /** Names the nodes that hold the store, and those that are spared that. */
+ void useNodes(List<Peer> store, List<Peer> spared);
 
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();

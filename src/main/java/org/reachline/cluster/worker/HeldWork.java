@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.platform.failure.OptionalWork;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.reachline.cluster.protocol.Report;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 
-/** The jobs that a node drives and the attempts that it coordinates, each until it is told to drop it. It lives on the environment's thread. */
+/** The jobs that a node drives, the attempts that it coordinates and the checkpoints that it keeps, each until it is told to drop it. It lives on the environment's thread. */
 public final class HeldWork {
     private static final long TRIAL_REPORTING_MILLIS = 100;
 
@@ -27,6 +28,7 @@ public final class HeldWork {
     private final LongSupplier leaderlessMillis;
     private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
     private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
+ private final Map<Long, ReportedCheckpoints> kept = new LinkedHashMap<>();
 
     public HeldWork(
             TaskEngine engine,
@@ -66,7 +68,12 @@ public final class HeldWork {
                 attempts.put(start.attempt().number(), attempt);
                 attempt.start(engine);
             }
-            case LeaderOrder.Resize resize ->
+            case LeaderOrder.Keep keep -> {
+ ReportedCheckpoints log = new ReportedCheckpoints(keep.run(), keep.number(), keep.checkpoints(), environment, reports);
+ kept.put(keep.number(), log);
+ var _ = OptionalWork.run("the care of a checkpoint", () -> engine.keep(keep, log));
+ }
+case LeaderOrder.Resize resize ->
                 attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
             case LeaderOrder.LeaverLost(long number, Peer node) ->
                 attempt(number).ifPresent(attempt -> attempt.lose(node));
@@ -78,10 +85,11 @@ public final class HeldWork {
                 attempt(number).ifPresent(attempt -> attempt.checkpointEvery(millis));
             case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
             case LeaderOrder.Committed(long number, int index) ->
-                attempt(number).ifPresent(attempt -> attempt.committed(index));
+                attempt(number).map(attempt -> attempt.checkpoints).or(() -> Optional.ofNullable(kept.get(number))).ifPresent(log -> log.committed(index));
             case LeaderOrder.DropAttempt(String run, long number) -> {
                 Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
-                engine.abort(run, number);
+                Optional.ofNullable(kept.remove(number)).ifPresent(ReportedCheckpoints::close);
+engine.abort(run, number);
             }
             case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
         }
@@ -121,8 +129,9 @@ public final class HeldWork {
         return jobs.isEmpty() && attempts.isEmpty();
     }
 
-    /** Says it all again, in a new session. */
-    void repeat() {
+    /** Says it all again, in a new session. That one's leader appoints its own keepers. */
+void repeat() {
+ List.copyOf(kept.entrySet()).forEach(one -> obey(new LeaderOrder.DropAttempt(one.getValue().run, one.getKey())));
         jobs.values().forEach(DrivenJob::repeat);
         attempts.values().forEach(CoordinatedAttempt::repeat);
     }

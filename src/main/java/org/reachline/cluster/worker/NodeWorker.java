@@ -113,7 +113,7 @@ public final class NodeWorker {
         switch (order) {
             case LeaderOrder.Directory directory -> {
                 uplink.learnMembers(directory.catalog());
-                engine.useStoreNodes(directory.unpackStore());
+                engine.useNodes(directory.unpackStore(), directory.spared());
             }
             case LeaderOrder.Drive(DriverId driver, JobSpec spec, long ageMillis, long spentMillis) ->
                 work.drive(

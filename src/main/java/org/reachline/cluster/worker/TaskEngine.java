@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.protocol.LeaderOrder;
 import java.util.Set;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.explore.CheckpointLog;
@@ -8,7 +9,10 @@ import org.reachline.explore.CheckpointLog;
 public interface TaskEngine {
     Engine.Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
 
-    /** Ends this node's part in a run's attempts up to this one. */
+    /** Begins what {@link #abort} ends. An engine without copies on other nodes has nothing to do. */
+ default void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {}
+
+/** Ends this node's part in a run's attempts up to this one. */
     void abort(String run, long attempt);
 
     /** Returns the runs that have files on this node. */

@@ -93,7 +93,9 @@ final class CheckpointMender {
                     .toList();
             boolean sure = silent.isEmpty() || silent.stream().anyMatch(silentBefore::contains);
             silentBefore = Set.copyOf(silent);
-            boolean mayCopy = sure && session.files().firstKeeper(targets()).isPresent();
+            boolean mayCopy = sure && session.files().firstKeeper(targets()).isPresent()
+ // The entries of one that stays broken would push those of older, whole ones out of the log.
+ && files.stream().allMatch(file -> copiesOf(file).findAny().isPresent());
             copy(
                     saved,
                     Iterators.partition(
@@ -105,11 +107,9 @@ final class CheckpointMender {
     }
 
     private boolean lacksCopy(StoredFile file) {
-        return file.holders().stream()
-                        .flatMap(holder -> Stream.ofNullable(heard.get(holder)))
-                        .filter(held -> !held.leaving() && held.names().contains(file.name()))
-                        .count()
-                < 2;
+        return copiesOf(file).filter(held -> !held.leaving()).count() < 2; }
+
+ private Stream<Inventory> copiesOf(StoredFile file) { return file.holders().stream().flatMap(holder -> Stream.ofNullable(heard.get(holder))).filter(held -> held.names().contains(file.name()));
     }
 
     /** Stops where a newer checkpoint makes it needless, or where no file could be copied. */

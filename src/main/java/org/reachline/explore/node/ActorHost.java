@@ -1,5 +1,6 @@
 package org.reachline.explore.node;
 
+import org.reachline.explore.coordinator.CheckpointKeeper;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,15 @@ public final class ActorHost {
         return coordinator.exploration();
     }
 
-    /** Hands a message to its actor, or drops it. */
+    /** Looks after a run's checkpoint under a number that no attempt has, until that is aborted or a later attempt begins here. */
+ public synchronized void keep(String run, long number, List<Peer> spares, CheckpointLog checkpoints) {
+   Attempt attempt = admit(run, number, new Plan(new byte[0], environment.self(), spares));
+   if (attempt != null) {
+     spawn(run, attempt, SearchParty.COORDINATOR, new CheckpointKeeper(attempt.session, checkpoints));
+   }
+ }
+
+/** Hands a message to its actor, or drops it. */
     public void deliver(Envelope envelope) {
         if (envelope.message() instanceof SearchMessage.Wave wave && wave.order() instanceof WaveOrder.Join join) {
             join(envelope, join.plan());
@@ -88,7 +97,7 @@ public final class ActorHost {
     }
 
     boolean busy() {
-        return !running.isEmpty();
+        return running.values().stream().anyMatch(attempt -> !(attempt.actors.get(SearchParty.COORDINATOR) instanceof CheckpointKeeper));
     }
 
     public synchronized void abortAll() {

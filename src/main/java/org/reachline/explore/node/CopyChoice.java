@@ -24,15 +24,16 @@ final class CopyChoice {
         this.self = self;
     }
 
-    /** Takes note of some nodes that are in the cluster now. */
-    synchronized void useStandIns(List<Peer> nodes) {
+    /** Takes note of the nodes that are in the cluster now. */
+synchronized void useStandIns(List<Peer> nodes, List<Peer> spared) {
         List<Peer> before = List.copyOf(standIns);
         standIns.clear();
         standIns.addAll(nodes);
         // So that not all nodes turn to the same one.
         Collections.rotate(standIns, self.name().hashCode());
+standIns.addAll(spared);
         // One that has come back gets its turn again.
-        failed.removeIf(peer -> nodes.contains(peer) && !before.contains(peer));
+        failed.removeIf(peer -> standIns.contains(peer) && !before.contains(peer));
     }
 
     /** Returns a node at the address that it has now, which need not be the one under which it took a copy. */

@@ -77,9 +77,8 @@ public final class NodeExplorer implements AutoCloseable {
         transport.serve(Topic.SEGMENTS, new FileServer(folders, departure, disk, syncs)::serve);
     }
 
-    /** Names nodes of the cluster that may keep copies of checkpoints when those of an attempt do not. */
-    public void useStandIns(List<Peer> nodes) {
-        keepers.useStandIns(nodes);
+    /** Names all nodes of the cluster, which may keep copies of checkpoints when those of an attempt do not. The {@code spared} ones come last. */
+ public void useStandIns(List<Peer> nodes, List<Peer> spared) { keepers.useStandIns(nodes, spared);
     }
 
     /** Notes that this node is being stopped, so that its copies of checkpoints no longer count. */
@@ -97,7 +96,10 @@ public final class NodeExplorer implements AutoCloseable {
         return host.start(assignment, checkpoints);
     }
 
-    /** Ends this node's part in a run's attempts up to this one, now, and frees their memory. */
+    /** See {@link ActorHost#keep}. */
+ public void keep(String run, long number, List<Peer> spares, CheckpointLog checkpoints) { host.keep(run, number, spares, checkpoints); }
+
+/** Ends this node's part in a run's attempts up to this one, now, and frees their memory. */
     public void abort(String run, long attempt) {
         host.abort(run, attempt);
     }

@@ -107,7 +107,7 @@ final class SleepingEngine implements Engine {
     public void discard(String run) {}
 
     @Override
-    public void useStoreNodes(List<Peer> nodes) {}
+    public void useNodes(List<Peer> store, List<Peer> spared) {}
 
     @Override
     public long usedMemoryBytes() {

@@ -39,7 +39,7 @@ final class PracticeGroup implements AutoCloseable {
             throw failure;
         }
         List<Peer> peers = members.stream().map(Assignment.Member::peer).toList();
-        engines.forEach(engine -> engine.useStoreNodes(peers));
+        engines.forEach(engine -> engine.useNodes(peers, List.of()));
         tasks = new PracticeTasks(List.copyOf(members), List.copyOf(engines));
     }
 

@@ -102,7 +102,7 @@ class SavedWorkTest {
     }
 
     @Test
-    @KnownIssue(because = "only an attempt's coordinator mends a checkpoint", failsWith = "the mended checkpoint")
+    
     void theCheckpointOfAWaitingTaskIsMendedToo() {
         cluster.submit("ada", options(5, 1_000), LONG);
         cluster.time.pass(20_000);

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import java.util.HashSet;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.reachline.platform.transport.Peer;
 final class SimulatedEngine implements Engine {
     private final Simulation simulation;
     private final SimulatedNode.Life life;
+ private final Set<Long> keeping = new HashSet<>();
 
     SimulatedEngine(Simulation simulation, SimulatedNode.Life life) {
         this.simulation = simulation;
@@ -68,8 +70,24 @@ final class SimulatedEngine implements Engine {
         return started;
     }
 
-    @Override
-    public void abort(String run, long attempt) {}
+    /** Commits the checkpoint again whenever a node has died. */
+ @Override
+ public void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {
+   keeping.add(order.number());
+   watch(order, checkpoints, 0);
+ }
+
+ private void watch(LeaderOrder.Keep order, CheckpointLog checkpoints, long deadBefore) {
+   if (!keeping.contains(order.number())) { return; }
+   long dead = simulation.nodes.stream().filter(node -> !node.life().alive()).count();
+   if (dead > deadBefore) {
+     SimulatedAttempt.Count saved = Cbor.read(checkpoints.entries().getFirst(), SimulatedAttempt.Count.class);
+     var _ = checkpoints.commit(Cbor.write(new SimulatedAttempt.Count(saved.attempt(), saved.states(), Math.nextUp(saved.searchedMillis()))));
+   }
+   life.after(3_000, () -> watch(order, checkpoints, dead));
+ }
+
+ @Override public void abort(String run, long attempt) { keeping.remove(attempt); }
 
     @Override
     public Set<String> storedRuns() {
@@ -82,7 +100,7 @@ final class SimulatedEngine implements Engine {
     }
 
     @Override
-    public void useStoreNodes(List<Peer> nodes) {}
+    public void useNodes(List<Peer> store, List<Peer> spared) {}
 
     @Override
     public long usedMemoryBytes() {

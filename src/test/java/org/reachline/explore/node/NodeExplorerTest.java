@@ -129,8 +129,7 @@ class NodeExplorerTest {
         assertThat(nodes.get("c").storedRuns()).containsExactly("run");
     }
 
-    @Test
-    void holdersAreFoundAtTheirNewAddresses() {
+    @ParameterizedTest @ValueSource(booleans = {false, true}) void holdersAreFoundAtTheirNewAddresses(boolean spared) {
         suspendPartWay();
         Transport links = network.join("d");
         Transport onlyToNewPorts = Reflection.newProxy(
@@ -139,11 +138,10 @@ class NodeExplorerTest {
                         ? CompletableFuture.failedFuture(new IOException("connection refused"))
                         : method.invoke(links, arguments));
         nodes.put("d", explorer(onlyToNewPorts));
-        node("d")
-                .useStandIns(Stream.of("a", "b", "c")
+        List<Peer> moved = Stream.of("a", "b", "c")
                         .map(MemoryNetwork::peer)
-                        .map(old -> new Peer(old.name(), old.host(), 4711, old.machine()))
-                        .toList());
+                        .map(old -> new Peer(old.name(), old.host(), 4711, old.machine())).toList();
+ node("d").useStandIns(spared ? List.of() : moved, spared ? moved : List.of());
 
         assertResumes(start(2, "d"));
     }
@@ -169,7 +167,7 @@ class NodeExplorerTest {
     void anotherNodeKeepsTheCopiesOnceAllSparesAreLost() {
         List<Peer> lost = Stream.of("b", "c", "d").map(MemoryNetwork::peer).toList();
         node("e");
-        node("a").useStandIns(Stream.of("a", "e").map(MemoryNetwork::peer).toList());
+        node("a").useStandIns(Stream.of("a", "e").map(MemoryNetwork::peer).toList(), List.of());
         Exploration first = start(1, lost, "a");
         awaitSomeStates(first);
         first.suspend();
@@ -230,7 +228,7 @@ class NodeExplorerTest {
         Peer self = MemoryNetwork.peer("a");
         Peer neighbour = new Peer("e", self.host(), self.port(), self.machine());
         node(neighbour);
-        node(self).useStandIns(hasNeighbour ? List.of(self, neighbour) : List.of(self));
+        node(self).useStandIns(hasNeighbour ? List.of(self, neighbour) : List.of(self), List.of());
         Exploration exploration = start(1, List.of(MemoryNetwork.peer("lost")), "a");
         awaitSomeStates(exploration);
 

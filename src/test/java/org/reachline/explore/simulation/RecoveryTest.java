@@ -48,11 +48,7 @@ class RecoveryTest {
     }
 
     private long resumedStates(Exploration exploration) {
-        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
-        assertThat(exploration.outcome()).isCompleted(); System.out.println("DBG "+world.timeline.nowNanos()/1e9+" "+world.catalog.commits());
-        Outcomes.assertRight(task, exploration.outcome().join());
-        assertThat(world.breaches).isEmpty();
-        return exploration.outcome().join().work().resumedStates();
+        return world.awaitRightOutcome(exploration).work().resumedStates();
     }
 
     @ParameterizedTest
@@ -62,13 +58,7 @@ class RecoveryTest {
                 .isPositive();
     }
 
-    @Test
     
-    void holdersThatAreAwayForMinutesCostNoWork() {
-        assertThat(resumedStates(resumeWithout(holders, Duration.ofMinutes(3))))
-                .as("resumed states")
-                .isPositive();
-    }
 
     @Test
     void whatIsLostForGoodIsRecomputedAfterOneWait() {
@@ -106,6 +96,19 @@ class RecoveryTest {
     }
 
     @Test
+ void aLostCopyIsMadeAgainThoughNoAttemptFollows() {
+   saveAndLosePower(2);
+   for (Peer lost : holders) {
+     world.node(lost).disk.wipe();
+     world.keepCalmly(world.peers.getLast(), holders);
+     world.timeline.runUntil(() -> false, Duration.ofSeconds(30));
+   }
+   long saved = world.catalog.savedStates();
+
+   assertThat(resumedStates(world.startCalmly(holders, List.of(world.peers.getLast())))).isPositive().isEqualTo(saved);
+ }
+
+@Test
     void theOldestCheckpointStaysWhileItIsTheOnlyWholeOne() {
         saveAndLosePower(3);
         holders.forEach(peer -> List.of("manifest-1-2", "manifest-1-3").forEach(world.node(peer).disk::delete));

@@ -1,5 +1,7 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.testing.Outcomes;
+import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,7 +114,12 @@ final class SearchSimulation {
                         catalog.open(attempt));
     }
 
-    /** Runs until an answer has come and all attempts have died down. */
+    /** Has a node look after the checkpoint, in place of an attempt. */
+ void keepCalmly(Peer keeper, List<Peer> spares) { attempt++; node(keeper).host.keep(RUN, attempt, spares, catalog.open(attempt)); }
+
+Outcome awaitRightOutcome(Exploration exploration) { timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1)); assertThat(exploration.outcome()).isCompleted(); Outcomes.assertRight(space.task(), exploration.outcome().join()); assertThat(breaches).isEmpty(); return exploration.outcome().join(); }
+
+/** Runs until an answer has come and all attempts have died down. */
     void run() {
         startAttempt();
         scheduleFault();

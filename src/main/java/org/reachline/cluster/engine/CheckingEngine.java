@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.cluster.protocol.LeaderOrder;
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
@@ -90,9 +90,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
- public void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) { explorer.keep(order.run(), order.number(), order.spares(), checkpoints); }
+    public void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {
+        explorer.keep(order.run(), order.number(), order.spares(), checkpoints);
+    }
 
-@Override
+    @Override
     public void abort(String run, long attempt) {
         explorer.abort(run, attempt);
     }

@@ -126,7 +126,8 @@ public final class Leader {
                         lead.catalogMembers().get(),
                         scheduler.backgroundNodes().stream()
                                 .sorted(Comparator.comparing(Peer::name))
-                                .toList(), scheduler.sparedNodes());
+                                .toList(),
+                        scheduler.sparedNodes());
             }
         }
     }

@@ -61,9 +61,9 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** Replace the lost copies of a waiting run's checkpoint. The number is one of the attempts', and is dropped as theirs are, or with the session. */
- record Keep(String run, long number, List<Peer> spares, List<byte[]> checkpoints) implements OnWork {}
+    record Keep(String run, long number, List<Peer> spares, List<byte[]> checkpoints) implements OnWork {}
 
-/** Move an attempt to this group, in place. Its first member stays. */
+    /** Move an attempt to this group, in place. Its first member stays. */
     record Resize(long attempt, List<Assignment.Member> members) implements OnWork {}
 
     /** A node that was taken from an attempt is lost. Only its coordinator knows whether that had handed everything over. */

@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.concurrent.CompletableFuture;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
@@ -112,9 +112,12 @@ final class Attempts {
         log.announceIfNotable(attempt, environment.nowMillis());
     }
 
-    long nextNumber() { lastNumber = Math.max(lastNumber, numbering.first()) + 1; return lastNumber; }
+    long nextNumber() {
+        lastNumber = Math.max(lastNumber, numbering.first()) + 1;
+        return lastNumber;
+    }
 
-void resize(Attempt attempt, List<AttemptSeat> seats) {
+    void resize(Attempt attempt, List<AttemptSeat> seats) {
         if (!seats.equals(attempt.seats())) {
             log.announce(attempt, environment.nowMillis());
             attempt.moveTo(seats, environment.nowMillis());
@@ -183,10 +186,12 @@ void resize(Attempt attempt, List<AttemptSeat> seats) {
         CheckpointLedger.Mark mark =
                 new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
         acknowledge(attempt.coordinator(), commit, runs.commit(attempt.run, mark, commit.entry()));
- }
+    }
 
- void acknowledge(WorkerHost sender, Report.Commit commit, CompletableFuture<Void> durable) {
- environment.when(durable, _ -> sender.send(new LeaderOrder.Committed(commit.attempt(), commit.index())),
+    void acknowledge(WorkerHost sender, Report.Commit commit, CompletableFuture<Void> durable) {
+        environment.when(
+                durable,
+                _ -> sender.send(new LeaderOrder.Committed(commit.attempt(), commit.index())),
                 failure -> LOG.debug("A write of a checkpoint failed", failure));
     }
 
@@ -403,7 +408,7 @@ void resize(Attempt attempt, List<AttemptSeat> seats) {
         attempt.guest = guest;
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
- run.lastAttempt = number;
+        run.lastAttempt = number;
         runs.begin(run.task);
         run.inheritsTurn = false;
         byNumber.put(number, attempt);

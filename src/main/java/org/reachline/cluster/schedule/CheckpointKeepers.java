@@ -1,18 +1,26 @@
 package org.reachline.cluster.schedule;
 
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.LeaderOrder;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.Map;
 import org.reachline.cluster.protocol.Report;
-import java.util.List;
 import org.reachline.platform.transport.Peer;
+
 /**
  * Gives each run that has checkpoints, but no search under way, a node that replaces their lost copies. That takes no core. A keeper is heard only
  * until an attempt begins, so it never puts an old checkpoint before a newer one.
+ *
+ * <p>A keeper polls the holders, so a cluster whose nodes are all well appoints none for a run that waits only briefly.
  */
 final class CheckpointKeepers {
+    /** Files can also vanish from a node that is well. */
+    private static final long ROUND_MILLIS = 600_000;
+
     private record Keeper(WorkerHost host, long number) {}
 
     private final CheckpointLedger checkpoints;
@@ -21,6 +29,12 @@ final class CheckpointKeepers {
     private final Attempts attempts;
     private final Orphans orphans;
     private final Map<String, Keeper> byRun = new LinkedHashMap<>();
+
+    /** The runs that may have lost a copy. */
+    private final Set<String> doubted = new LinkedHashSet<>();
+
+    private List<WorkerHost> usableBefore = List.of();
+    private long roundAtMillis = Long.MIN_VALUE;
 
     CheckpointKeepers(CheckpointLedger checkpoints, Fleet fleet, Runs runs, Attempts attempts, Orphans orphans) {
         this.checkpoints = checkpoints;
@@ -38,7 +52,14 @@ final class CheckpointKeepers {
                 keeper.host().send(new LeaderOrder.DropAttempt(run, keeper.number()));
             }
         });
-        for (String run : checkpoints.runs()) {
+        if (nowMillis >= roundAtMillis || !usable.equals(usableBefore)) {
+            roundAtMillis = nowMillis + ROUND_MILLIS;
+            usableBefore = usable;
+            doubted.addAll(checkpoints.runs());
+            attempts.all().forEach(attempt -> doubted.add(attempt.run.task.name()));
+        }
+        doubted.removeIf(run -> !runs.needsFiles(run));
+        for (String run : doubted) {
             if (!byRun.containsKey(run) && waits(run) && !usable.isEmpty()) {
                 appoint(run, usable);
             }
@@ -66,11 +87,16 @@ final class CheckpointKeepers {
     }
 
     private boolean isHeard(String run, Keeper keeper) {
-        return waits(run) && search(run).map(search -> search.lastAttempt < keeper.number()).orElse(true);
+        return waits(run)
+                && search(run)
+                        .map(search -> search.lastAttempt < keeper.number())
+                        .orElse(true);
     }
 
     private boolean waits(String run) {
-        return checkpoints.runs().contains(run) && !orphans.has(run) && search(run).map(search -> search.attempt).isEmpty();
+        return checkpoints.runs().contains(run)
+                && !orphans.has(run)
+                && search(run).map(search -> search.attempt).isEmpty();
     }
 
     private Optional<Run> search(String run) {

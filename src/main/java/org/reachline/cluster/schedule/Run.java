@@ -50,9 +50,9 @@ final class Run {
     Attempt attempt;
 
     /** The number of its latest attempt. */
- long lastAttempt;
+    long lastAttempt;
 
-/** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
+    /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
     List<WorkerHost> formerHosts = List.of();
 
     /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */

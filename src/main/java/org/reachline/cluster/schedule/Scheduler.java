@@ -1,10 +1,10 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Set;
 import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -51,7 +51,7 @@ public final class Scheduler {
     private final ExpressLane express;
     private final Evacuation evacuation;
     private final CheckpointKeepers keepers;
-private final Takeover takeover;
+    private final Takeover takeover;
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
@@ -69,7 +69,7 @@ private final Takeover takeover;
         express = new ExpressLane(fleet, attempts);
         evacuation = new Evacuation(fleet, runs, attempts, drivers);
         keepers = new CheckpointKeepers(lead.checkpoints(), fleet, runs, attempts, orphans);
-takeover = new Takeover(now());
+        takeover = new Takeover(now());
         lead.jobs()
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
@@ -195,7 +195,7 @@ takeover = new Takeover(now());
         drivers.review();
         if (!takingOver) {
             keepers.review(now());
-drivers.endOverdue();
+            drivers.endOverdue();
             drivers.all().forEach(job -> job.leftovers(now()).forEach(task -> withdraw(job, task)));
         }
         attempts.review();
@@ -228,11 +228,15 @@ drivers.endOverdue();
     }
 
     /** Returns all the others. */
- public List<Peer> sparedNodes() {
- Set<WorkerHost> background = Set.copyOf(fleet.sparingMembers(fleet.all()));
- return fleet.all().stream().filter(host -> !background.contains(host)).map(WorkerHost::peer).toList(); }
+    public List<Peer> sparedNodes() {
+        Set<WorkerHost> background = Set.copyOf(fleet.sparingMembers(fleet.all()));
+        return fleet.all().stream()
+                .filter(host -> !background.contains(host))
+                .map(WorkerHost::peer)
+                .toList();
+    }
 
-public List<ClusterStatus.NodeStatus> nodes() {
+    public List<ClusterStatus.NodeStatus> nodes() {
         return fleet.all().stream().map(WorkerHost::status).toList();
     }
 
@@ -356,7 +360,11 @@ public List<ClusterStatus.NodeStatus> nodes() {
                     host.send(new LeaderOrder.DropAttempt(spec.runName(), spec.number()));
                 }
             }
-            case Report.Commit commit -> { if (!keepers.commit(commit)) { ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit)); } }
+            case Report.Commit commit -> {
+                if (!keepers.commit(commit)) {
+                    ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
+                }
+            }
             case Report.Sighted sighted ->
                 ofCurrent(
                         sighted.run(),

@@ -2,9 +2,6 @@ package org.reachline.cluster.worker;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -16,8 +13,6 @@ import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.explore.Assignment;
-import org.reachline.explore.CheckpointLog;
-import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
@@ -26,7 +21,7 @@ import org.reachline.platform.transport.Peer;
  * An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's
  * thread.
  */
-final class CoordinatedAttempt  {
+final class CoordinatedAttempt {
     /** Most attempts are over by then, and so never tell of their sightings. */
     private static final long SIGHTINGS_MILLIS = 500;
 
@@ -35,8 +30,6 @@ final class CoordinatedAttempt  {
 
     /** Most compositions that lose to a search are given up within this time. */
     private static final long TRIAL_MILLIS = 2_000;
-
-    
 
     final ReportedCheckpoints checkpoints;
     private final ClusterEnvironment environment;
@@ -51,7 +44,8 @@ final class CoordinatedAttempt  {
 
     CoordinatedAttempt(LeaderOrder.Start order, ClusterEnvironment environment, Consumer<Report> reports) {
         this.spec = order.attempt();
-        this.checkpoints = new ReportedCheckpoints(spec.task().run(), spec.number(), order.checkpoints(), environment, reports);
+        this.checkpoints =
+                new ReportedCheckpoints(spec.task().run(), spec.number(), order.checkpoints(), environment, reports);
         this.environment = environment;
         this.reports = reports;
         startedMillis = environment.nowMillis();
@@ -132,8 +126,6 @@ final class CoordinatedAttempt  {
         coordinator = Optional.empty();
         checkpoints.close();
     }
-
-    
 
     /** Says it all again, in a new session. */
     void repeat() {

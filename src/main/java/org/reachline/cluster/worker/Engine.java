@@ -23,7 +23,7 @@ public interface Engine extends TaskEngine {
     Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests);
 
     /** Names the nodes that hold the store, and those that are spared that. */
- void useNodes(List<Peer> store, List<Peer> spared);
+    void useNodes(List<Peer> store, List<Peer> spared);
 
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();

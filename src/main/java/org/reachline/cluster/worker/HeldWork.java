@@ -1,6 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.platform.failure.OptionalWork;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.transport.Peer;
 
 /** The jobs that a node drives, the attempts that it coordinates and the checkpoints that it keeps, each until it is told to drop it. It lives on the environment's thread. */
@@ -28,7 +28,7 @@ public final class HeldWork {
     private final LongSupplier leaderlessMillis;
     private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
     private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
- private final Map<Long, ReportedCheckpoints> kept = new LinkedHashMap<>();
+    private final Map<Long, ReportedCheckpoints> kept = new LinkedHashMap<>();
 
     public HeldWork(
             TaskEngine engine,
@@ -69,11 +69,12 @@ public final class HeldWork {
                 attempt.start(engine);
             }
             case LeaderOrder.Keep keep -> {
- ReportedCheckpoints log = new ReportedCheckpoints(keep.run(), keep.number(), keep.checkpoints(), environment, reports);
- kept.put(keep.number(), log);
- var _ = OptionalWork.run("the care of a checkpoint", () -> engine.keep(keep, log));
- }
-case LeaderOrder.Resize resize ->
+                ReportedCheckpoints log =
+                        new ReportedCheckpoints(keep.run(), keep.number(), keep.checkpoints(), environment, reports);
+                kept.put(keep.number(), log);
+                var _ = OptionalWork.run("the care of a checkpoint", () -> engine.keep(keep, log));
+            }
+            case LeaderOrder.Resize resize ->
                 attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
             case LeaderOrder.LeaverLost(long number, Peer node) ->
                 attempt(number).ifPresent(attempt -> attempt.lose(node));
@@ -85,11 +86,14 @@ case LeaderOrder.Resize resize ->
                 attempt(number).ifPresent(attempt -> attempt.checkpointEvery(millis));
             case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
             case LeaderOrder.Committed(long number, int index) ->
-                attempt(number).map(attempt -> attempt.checkpoints).or(() -> Optional.ofNullable(kept.get(number))).ifPresent(log -> log.committed(index));
+                attempt(number)
+                        .map(attempt -> attempt.checkpoints)
+                        .or(() -> Optional.ofNullable(kept.get(number)))
+                        .ifPresent(log -> log.committed(index));
             case LeaderOrder.DropAttempt(String run, long number) -> {
                 Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
                 Optional.ofNullable(kept.remove(number)).ifPresent(ReportedCheckpoints::close);
-engine.abort(run, number);
+                engine.abort(run, number);
             }
             case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
         }
@@ -130,8 +134,9 @@ engine.abort(run, number);
     }
 
     /** Says it all again, in a new session. That one's leader appoints its own keepers. */
-void repeat() {
- List.copyOf(kept.entrySet()).forEach(one -> obey(new LeaderOrder.DropAttempt(one.getValue().run, one.getKey())));
+    void repeat() {
+        List.copyOf(kept.entrySet())
+                .forEach(one -> obey(new LeaderOrder.DropAttempt(one.getValue().run, one.getKey())));
         jobs.values().forEach(DrivenJob::repeat);
         attempts.values().forEach(CoordinatedAttempt::repeat);
     }

@@ -1,15 +1,16 @@
 package org.reachline.cluster.worker;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.Optional;
-import org.reachline.cluster.protocol.ClusterEnvironment;
-import java.util.SortedMap;
-import java.util.function.Consumer;
-import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.cluster.protocol.Report;
 import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.Report;
 import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.InterruptedAttemptException;
+
 /** The checkpoint log of one attempt or keeper, whose entries the leader makes durable. Only {@link #commit} may be called off the environment's thread. */
 final class ReportedCheckpoints implements CheckpointLog {
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
@@ -23,7 +24,8 @@ final class ReportedCheckpoints implements CheckpointLog {
     private int commits;
     private boolean closed;
 
-    ReportedCheckpoints(String run, long number, List<byte[]> entries, ClusterEnvironment environment, Consumer<Report> reports) {
+    ReportedCheckpoints(
+            String run, long number, List<byte[]> entries, ClusterEnvironment environment, Consumer<Report> reports) {
         this.run = run;
         this.number = number;
         this.entries = entries;
@@ -52,7 +54,8 @@ final class ReportedCheckpoints implements CheckpointLog {
     }
 
     void committed(int index) {
-        Optional.ofNullable(pending.remove(index)).ifPresent(commit -> commit.durable().complete(null));
+        Optional.ofNullable(pending.remove(index))
+                .ifPresent(commit -> commit.durable().complete(null));
     }
 
     /** Reports again what is not yet durable. */

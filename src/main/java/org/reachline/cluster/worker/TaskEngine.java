@@ -1,8 +1,8 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.protocol.LeaderOrder;
 import java.util.Set;
 import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.explore.CheckpointLog;
 
 /** The part of an {@link Engine} that works on tasks. No method blocks. */
@@ -10,9 +10,9 @@ public interface TaskEngine {
     Engine.Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
 
     /** Begins what {@link #abort} ends. An engine without copies on other nodes has nothing to do. */
- default void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {}
+    default void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {}
 
-/** Ends this node's part in a run's attempts up to this one. */
+    /** Ends this node's part in a run's attempts up to this one. */
     void abort(String run, long attempt);
 
     /** Returns the runs that have files on this node. */

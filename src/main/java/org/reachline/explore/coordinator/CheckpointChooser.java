@@ -1,11 +1,9 @@
 package org.reachline.explore.coordinator;
 
-import java.util.stream.Stream;
-import org.reachline.explore.message.StoredFile;
-import java.util.Optional;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +15,7 @@ import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.ReaderPatience;
+import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +38,6 @@ final class CheckpointChooser {
     private final Set<Peer> givenUp = new LinkedHashSet<>();
     private long patienceNanos;
     private @Nullable FileFinder finder;
- 
 
     CheckpointChooser(
             SearchSession session,
@@ -54,8 +52,9 @@ final class CheckpointChooser {
 
     /** Gives the newest checkpoint that is not known to be damaged, or the empty one. */
     void findNewest(Consumer<Manifest> then) {
- 
-        checkpoints.committed().stream().filter(pointer -> !unusable.contains(pointer))
+
+        checkpoints.committed().stream()
+                .filter(pointer -> !unusable.contains(pointer))
                 .findFirst()
                 .ifPresentOrElse(pointer -> read(pointer, then), () -> {
                     noteBasis("nothing");
@@ -64,13 +63,13 @@ final class CheckpointChooser {
     }
 
     /** Gives a stranded checkpoint whose holders are back, if it is whole. */
- void returnTo(Pointer pointer, Consumer<Manifest> then) {
-   lostFiles.clear();
-   givenUp.clear();
-   read(pointer, then);
- }
+    void returnTo(Pointer pointer, Consumer<Manifest> then) {
+        lostFiles.clear();
+        givenUp.clear();
+        read(pointer, then);
+    }
 
-/** Returns the patience for the files of the checkpoint that was found last. */
+    /** Returns the patience for the files of the checkpoint that was found last. */
     ReaderPatience patience() {
         return new ReaderPatience(patienceNanos, List.copyOf(givenUp));
     }
@@ -102,15 +101,22 @@ final class CheckpointChooser {
                 patience(),
                 group.stream().map(Assignment.Member::peer).toList());
         Consumer<StoredFile> tryOlder = missing -> {
- givenUp.addAll(reading.givenUp());
- List<String> silent = missing.holders().stream().map(Peer::name).filter(name -> givenUp.stream().anyMatch(peer -> peer.name().equals(name))).toList();
- if (silent.isEmpty()) {
-   LOG.warn("checkpoint {} is damaged or lost", pointer.id().manifest());
-   checkpoints.writeOff(pointer);
- } else {
-   LOG.warn("checkpoint {} is set aside while {} do not answer", pointer.id().manifest(), silent);
-   checkpoints.strand(pointer, missing);
- }
+            givenUp.addAll(reading.givenUp());
+            List<String> silent = missing.holders().stream()
+                    .map(Peer::name)
+                    .filter(name ->
+                            givenUp.stream().anyMatch(peer -> peer.name().equals(name)))
+                    .toList();
+            if (silent.isEmpty()) {
+                LOG.warn("checkpoint {} is damaged or lost", pointer.id().manifest());
+                checkpoints.writeOff(pointer);
+            } else {
+                LOG.warn(
+                        "checkpoint {} is set aside while {} do not answer",
+                        pointer.id().manifest(),
+                        silent);
+                checkpoints.strand(pointer, missing);
+            }
             unusable.add(pointer);
             findNewest(then);
         };
@@ -120,8 +126,11 @@ final class CheckpointChooser {
                 bytes -> {
                     Manifest manifest = Manifest.read(bytes);
                     checkpoints.learn(pointer, manifest);
-                    Optional<StoredFile> missing = manifest.files().stream().filter(file -> lostFiles.contains(file.name())).findFirst();
- if (missing.isPresent()) { tryOlder.accept(missing.orElseThrow());
+                    Optional<StoredFile> missing = manifest.files().stream()
+                            .filter(file -> lostFiles.contains(file.name()))
+                            .findFirst();
+                    if (missing.isPresent()) {
+                        tryOlder.accept(missing.orElseThrow());
                     } else {
                         noteBasis(pointer.id().manifest());
                         checkpoints.resume(pointer, manifest);

@@ -1,15 +1,16 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.group.FileFinder;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.FileFinder;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchMessage;
-import org.reachline.explore.group.SearchSession;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
-import java.util.List;
-import java.util.Iterator;
-import org.reachline.explore.CheckpointLog;
+
 /** Has a {@link CheckpointMender} look after the checkpoint of a run that has no attempt. It ends when it is told to. */
 public final class CheckpointKeeper extends Actor {
     private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

@@ -1,7 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.message.SearchParty;
-import java.util.function.Supplier;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -16,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
@@ -23,6 +22,7 @@ import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Inventory;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.transport.Peer;
 
@@ -52,7 +52,8 @@ final class CheckpointMender {
     private long dueNanos;
     private boolean working;
 
-    CheckpointMender(SearchSession session, Actor coordinator, Checkpoints checkpoints, Supplier<List<SearchParty>> workers) {
+    CheckpointMender(
+            SearchSession session, Actor coordinator, Checkpoints checkpoints, Supplier<List<SearchParty>> workers) {
         this.session = session;
         this.coordinator = coordinator;
         this.checkpoints = checkpoints;
@@ -93,9 +94,10 @@ final class CheckpointMender {
                     .toList();
             boolean sure = silent.isEmpty() || silent.stream().anyMatch(silentBefore::contains);
             silentBefore = Set.copyOf(silent);
-            boolean mayCopy = sure && session.files().firstKeeper(targets()).isPresent()
- // The entries of one that stays broken would push those of older, whole ones out of the log.
- && files.stream().allMatch(file -> copiesOf(file).findAny().isPresent());
+            boolean mayCopy = sure
+                    && session.files().firstKeeper(targets()).isPresent()
+                    // The entries of one that stays broken would push those of older, whole ones out of the log.
+                    && files.stream().allMatch(file -> copiesOf(file).findAny().isPresent());
             copy(
                     saved,
                     Iterators.partition(
@@ -107,9 +109,13 @@ final class CheckpointMender {
     }
 
     private boolean lacksCopy(StoredFile file) {
-        return copiesOf(file).filter(held -> !held.leaving()).count() < 2; }
+        return copiesOf(file).filter(held -> !held.leaving()).count() < 2;
+    }
 
- private Stream<Inventory> copiesOf(StoredFile file) { return file.holders().stream().flatMap(holder -> Stream.ofNullable(heard.get(holder))).filter(held -> held.names().contains(file.name()));
+    private Stream<Inventory> copiesOf(StoredFile file) {
+        return file.holders().stream()
+                .flatMap(holder -> Stream.ofNullable(heard.get(holder)))
+                .filter(held -> held.names().contains(file.name()));
     }
 
     /** Stops where a newer checkpoint makes it needless, or where no file could be copied. */

@@ -1,11 +1,10 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.Supplier;
-import java.util.Comparator;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +56,9 @@ final class Checkpoints {
     private final Set<StoredFile> idleLogs = new LinkedHashSet<>();
 
     /** The furthest first. Every new entry of the log names them, so that they outlast the attempt. */
- private final List<Pointer.Stranded> stranded = new ArrayList<>();
+    private final List<Pointer.Stranded> stranded = new ArrayList<>();
 
-/** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
+    /** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
     private @Nullable CheckpointId inDoubt;
 
     /** The one that the search has last saved or resumed. */
@@ -81,30 +81,37 @@ final class Checkpoints {
             List<Sample> weights) {}
 
     Checkpoints(SearchSession session, Actor coordinator, CheckpointLog log, Supplier<List<SearchParty>> workers) {
- this.workers = workers;
+        this.workers = workers;
         this.session = session;
         this.coordinator = coordinator;
         this.log = log;
         committed = new ArrayDeque<>(Pointer.readAll(log.entries()));
- if (!committed.isEmpty()) { stranded.addAll(committed.getFirst().stranded()); }
- }
+        if (!committed.isEmpty()) {
+            stranded.addAll(committed.getFirst().stranded());
+        }
+    }
 
- List<Pointer.Stranded> stranded() { return List.copyOf(stranded); }
+    List<Pointer.Stranded> stranded() {
+        return List.copyOf(stranded);
+    }
 
- /** Keeps a checkpoint whose holders may yet return. */
- void strand(Pointer pointer, StoredFile missing) {
-   writeOff(pointer);
-   stranded.add(pointer.strandedBy(missing));
-   stranded.sort(Comparator.comparingLong(one -> -one.pointer().states()));
-   if (stranded.size() > CheckpointLog.KEPT) { stranded.removeLast(); }
- }
+    /** Keeps a checkpoint whose holders may yet return. */
+    void strand(Pointer pointer, StoredFile missing) {
+        writeOff(pointer);
+        stranded.add(pointer.strandedBy(missing));
+        stranded.sort(Comparator.comparingLong(one -> -one.pointer().states()));
+        if (stranded.size() > CheckpointLog.KEPT) {
+            stranded.removeLast();
+        }
+    }
 
- /** Notes that a checkpoint cannot be read. */
- void writeOff(Pointer pointer) {
-   stranded.removeIf(one -> one.pointer().manifest().equals(pointer.manifest()));
-   if (basis != null && basis.pointer().equals(pointer)) { basis = null; }
- }
-
+    /** Notes that a checkpoint cannot be read. */
+    void writeOff(Pointer pointer) {
+        stranded.removeIf(one -> one.pointer().manifest().equals(pointer.manifest()));
+        if (basis != null && basis.pointer().equals(pointer)) {
+            basis = null;
+        }
+    }
 
     /** Returns the checkpoints whose files are kept, newest first. */
     List<Pointer> committed() {
@@ -122,7 +129,8 @@ final class Checkpoints {
     }
 
     /** Returns the checkpoint that the search stands on. */
-Optional<Saved> basis() { return Optional.ofNullable(basis);
+    Optional<Saved> basis() {
+        return Optional.ofNullable(basis);
     }
 
     /** Commits a checkpoint again, with a manifest that names other holders. */
@@ -168,7 +176,8 @@ Optional<Saved> basis() { return Optional.ofNullable(basis);
             superseded.add(old.manifest());
             superseded.addAll(Objects.requireNonNullElse(filesOf.remove(old), List.of()));
         }
- List<Pointer> kept = Stream.concat(committed.stream(), stranded.stream().map(Pointer.Stranded::pointer)).toList();
+        List<Pointer> kept = Stream.concat(committed.stream(), stranded.stream().map(Pointer.Stranded::pointer))
+                .toList();
         // A file that was copied again has other holders in later checkpoints.
         Set<String> needed = filesOf.values().stream()
                 .flatMap(List::stream)
@@ -188,7 +197,9 @@ Optional<Saved> basis() { return Optional.ofNullable(basis);
             others.addAll(file.holders());
             if (liveLogs.stream().anyMatch(file.name()::startsWith)) {
                 idleLogs.add(file);
-            } else if (!sweep.removes(file.name()) && stranded.isEmpty() && filesOf.keySet().containsAll(committed)) {
+            } else if (!sweep.removes(file.name())
+                    && stranded.isEmpty()
+                    && filesOf.keySet().containsAll(committed)) {
                 // It is from the log of a worker that has left.
                 session.files().delete(file.name(), file.holders());
             }
@@ -241,11 +252,18 @@ Optional<Saved> basis() { return Optional.ofNullable(basis);
     private void write(CheckpointId id, String name, Manifest manifest, List<Peer> targets) {
         committing = true;
         RunFiles files = session.files();
- List<Pointer.Stranded> ahead = stranded.stream().filter(one -> one.pointer().states() >= manifest.states()).toList();
+        List<Pointer.Stranded> ahead = stranded.stream()
+                .filter(one -> one.pointer().states() >= manifest.states())
+                .toList();
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
-                .thenApply(holders ->
-                        new Pointer(Release.version(), id, new StoredFile(name, holders), manifest.busyNanos(), manifest.states(), ahead));
+                .thenApply(holders -> new Pointer(
+                        Release.version(),
+                        id,
+                        new StoredFile(name, holders),
+                        manifest.busyNanos(),
+                        manifest.states(),
+                        ahead));
         coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
     }
 
@@ -263,7 +281,7 @@ Optional<Saved> basis() { return Optional.ofNullable(basis);
                     inDoubt = null;
                     learn(pointer, manifest);
                     committed.push(pointer);
- stranded.removeIf(one -> one.pointer().states() < pointer.states());
+                    stranded.removeIf(one -> one.pointer().states() < pointer.states());
                     resume(pointer, manifest);
                 },
                 this::giveUp);

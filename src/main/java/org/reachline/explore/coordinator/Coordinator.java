@@ -58,7 +58,7 @@ public final class Coordinator extends Actor {
     private final Checkpoints checkpoints;
     private final CheckpointChooser recovery;
     private final CheckpointMender mender;
- private final StrandedWatch stranded;
+    private final StrandedWatch stranded;
     private final SpillPolicy spill;
     private final SearchTotals ledger = new SearchTotals();
     private final SearchControl handle;
@@ -126,7 +126,7 @@ public final class Coordinator extends Actor {
         roster = new WorkerRoster(session, waves);
         checkpoints = new Checkpoints(session, this, log, roster::ready);
         mender = new CheckpointMender(session, this, checkpoints, roster::ready);
- stranded = new StrandedWatch(session, this, checkpoints);
+        stranded = new StrandedWatch(session, this, checkpoints);
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
         scouting = new Scouting(session, ledger, handle);
@@ -274,10 +274,11 @@ public final class Coordinator extends Actor {
             session.space().refuseIfUnbounded();
         }
         stranded.advance();
- if (phase == Progress.Phase.SEARCHING && !roster.ready().isEmpty()) {
-   stranded.takeFurtherThan(ledger.heldStates()).ifPresent(further -> restartWith(() -> recovery.returnTo(further, this::startFrom)));
- }
- long restNanos = waves.advance();
+        if (phase == Progress.Phase.SEARCHING && !roster.ready().isEmpty()) {
+            stranded.takeFurtherThan(ledger.heldStates())
+                    .ifPresent(further -> restartWith(() -> recovery.returnTo(further, this::startFrom)));
+        }
+        long restNanos = waves.advance();
         if (afterCount != null && tracesAreOverdue()) {
             afterCount.end();
             return 0;

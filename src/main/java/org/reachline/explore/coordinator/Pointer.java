@@ -17,14 +17,14 @@ import org.reachline.platform.store.Release;
  * @param busyNanos the work that the checkpoint saves
  * @param stranded the checkpoints that are further than this one, or as far, but whose holders were silent
  */
-record Pointer(String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
+record Pointer(
+        String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
     /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
     record Stranded(Pointer pointer, StoredFile missing) {}
 
     Stranded strandedBy(StoredFile missing) {
         return new Stranded(new Pointer(release, id, manifest, busyNanos, states, List.of()), missing);
     }
-
 
     /** Reads the entries of a log, and passes over those of another build. */
     static List<Pointer> readAll(List<byte[]> entries) {

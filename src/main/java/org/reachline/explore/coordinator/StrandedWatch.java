@@ -1,14 +1,15 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Set;
-import org.reachline.explore.group.FileFinder;
 import java.util.HashSet;
-import org.reachline.explore.group.Actor;
-import java.util.concurrent.TimeUnit;
-import java.util.Optional;
 import java.util.List;
-import org.reachline.explore.message.ReaderPatience;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.ReaderPatience;
+
 /**
  * Goes on asking for the files that stranded checkpoints lack, while the search repeats their work. Silent holders cannot be told from
  * destroyed ones, so the search neither waits for them nor gives them up. Used by the coordinator's thread.

@@ -9,5 +9,5 @@ import org.reachline.platform.transport.Peer;
  * @param givenUp the nodes for which this attempt has already waited that long
  */
 public record ReaderPatience(long nanos, List<Peer> givenUp) {
- public static final ReaderPatience ENDLESS = new ReaderPatience(Long.MAX_VALUE, List.of());
+    public static final ReaderPatience ENDLESS = new ReaderPatience(Long.MAX_VALUE, List.of());
 }

@@ -1,6 +1,5 @@
 package org.reachline.explore.node;
 
-import org.reachline.explore.coordinator.CheckpointKeeper;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.coordinator.CheckpointKeeper;
 import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
@@ -60,14 +60,14 @@ public final class ActorHost {
     }
 
     /** Looks after a run's checkpoint under a number that no attempt has, until that is aborted or a later attempt begins here. */
- public synchronized void keep(String run, long number, List<Peer> spares, CheckpointLog checkpoints) {
-   Attempt attempt = admit(run, number, new Plan(new byte[0], environment.self(), spares));
-   if (attempt != null) {
-     spawn(run, attempt, SearchParty.COORDINATOR, new CheckpointKeeper(attempt.session, checkpoints));
-   }
- }
+    public synchronized void keep(String run, long number, List<Peer> spares, CheckpointLog checkpoints) {
+        Attempt attempt = admit(run, number, new Plan(new byte[0], environment.self(), spares));
+        if (attempt != null) {
+            spawn(run, attempt, SearchParty.COORDINATOR, new CheckpointKeeper(attempt.session, checkpoints));
+        }
+    }
 
-/** Hands a message to its actor, or drops it. */
+    /** Hands a message to its actor, or drops it. */
     public void deliver(Envelope envelope) {
         if (envelope.message() instanceof SearchMessage.Wave wave && wave.order() instanceof WaveOrder.Join join) {
             join(envelope, join.plan());
@@ -97,7 +97,8 @@ public final class ActorHost {
     }
 
     boolean busy() {
-        return running.values().stream().anyMatch(attempt -> !(attempt.actors.get(SearchParty.COORDINATOR) instanceof CheckpointKeeper));
+        return running.values().stream()
+                .anyMatch(attempt -> !(attempt.actors.get(SearchParty.COORDINATOR) instanceof CheckpointKeeper));
     }
 
     public synchronized void abortAll() {

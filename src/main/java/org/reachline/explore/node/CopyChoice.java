@@ -25,13 +25,13 @@ final class CopyChoice {
     }
 
     /** Takes note of the nodes that are in the cluster now. */
-synchronized void useStandIns(List<Peer> nodes, List<Peer> spared) {
+    synchronized void useStandIns(List<Peer> nodes, List<Peer> spared) {
         List<Peer> before = List.copyOf(standIns);
         standIns.clear();
         standIns.addAll(nodes);
         // So that not all nodes turn to the same one.
         Collections.rotate(standIns, self.name().hashCode());
-standIns.addAll(spared);
+        standIns.addAll(spared);
         // One that has come back gets its turn again.
         failed.removeIf(peer -> standIns.contains(peer) && !before.contains(peer));
     }

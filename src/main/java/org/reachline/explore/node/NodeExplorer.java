@@ -78,7 +78,8 @@ public final class NodeExplorer implements AutoCloseable {
     }
 
     /** Names all nodes of the cluster, which may keep copies of checkpoints when those of an attempt do not. The {@code spared} ones come last. */
- public void useStandIns(List<Peer> nodes, List<Peer> spared) { keepers.useStandIns(nodes, spared);
+    public void useStandIns(List<Peer> nodes, List<Peer> spared) {
+        keepers.useStandIns(nodes, spared);
     }
 
     /** Notes that this node is being stopped, so that its copies of checkpoints no longer count. */
@@ -97,9 +98,11 @@ public final class NodeExplorer implements AutoCloseable {
     }
 
     /** See {@link ActorHost#keep}. */
- public void keep(String run, long number, List<Peer> spares, CheckpointLog checkpoints) { host.keep(run, number, spares, checkpoints); }
+    public void keep(String run, long number, List<Peer> spares, CheckpointLog checkpoints) {
+        host.keep(run, number, spares, checkpoints);
+    }
 
-/** Ends this node's part in a run's attempts up to this one, now, and frees their memory. */
+    /** Ends this node's part in a run's attempts up to this one, now, and frees their memory. */
     public void abort(String run, long attempt) {
         host.abort(run, attempt);
     }

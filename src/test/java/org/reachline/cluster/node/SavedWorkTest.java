@@ -9,7 +9,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.testing.KnownIssue;
 
 /** A search keeps saving checkpoints and resumes from them, whatever other jobs, one disk or one link do. */
 class SavedWorkTest {
@@ -102,7 +101,6 @@ class SavedWorkTest {
     }
 
     @Test
-    
     void theCheckpointOfAWaitingTaskIsMendedToo() {
         cluster.submit("ada", options(5, 1_000), LONG);
         cluster.time.pass(20_000);

@@ -1,9 +1,9 @@
 package org.reachline.cluster.node;
 
-import java.util.HashSet;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +30,7 @@ import org.reachline.platform.transport.Peer;
 final class SimulatedEngine implements Engine {
     private final Simulation simulation;
     private final SimulatedNode.Life life;
- private final Set<Long> keeping = new HashSet<>();
+    private final Set<Long> keeping = new HashSet<>();
 
     SimulatedEngine(Simulation simulation, SimulatedNode.Life life) {
         this.simulation = simulation;
@@ -71,23 +71,30 @@ final class SimulatedEngine implements Engine {
     }
 
     /** Commits the checkpoint again whenever a node has died. */
- @Override
- public void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {
-   keeping.add(order.number());
-   watch(order, checkpoints, 0);
- }
+    @Override
+    public void keep(LeaderOrder.Keep order, CheckpointLog checkpoints) {
+        keeping.add(order.number());
+        watch(order, checkpoints, 0);
+    }
 
- private void watch(LeaderOrder.Keep order, CheckpointLog checkpoints, long deadBefore) {
-   if (!keeping.contains(order.number())) { return; }
-   long dead = simulation.nodes.stream().filter(node -> !node.life().alive()).count();
-   if (dead > deadBefore) {
-     SimulatedAttempt.Count saved = Cbor.read(checkpoints.entries().getFirst(), SimulatedAttempt.Count.class);
-     var _ = checkpoints.commit(Cbor.write(new SimulatedAttempt.Count(saved.attempt(), saved.states(), Math.nextUp(saved.searchedMillis()))));
-   }
-   life.after(3_000, () -> watch(order, checkpoints, dead));
- }
+    private void watch(LeaderOrder.Keep order, CheckpointLog checkpoints, long deadBefore) {
+        if (!keeping.contains(order.number())) {
+            return;
+        }
+        long dead =
+                simulation.nodes.stream().filter(node -> !node.life().alive()).count();
+        if (dead > deadBefore) {
+            SimulatedAttempt.Count saved = Cbor.read(checkpoints.entries().getFirst(), SimulatedAttempt.Count.class);
+            var _ = checkpoints.commit(
+                    Cbor.write(new SimulatedAttempt.Count(order.number(), saved.states(), saved.searchedMillis())));
+        }
+        life.after(3_000, () -> watch(order, checkpoints, dead));
+    }
 
- @Override public void abort(String run, long attempt) { keeping.remove(attempt); }
+    @Override
+    public void abort(String run, long attempt) {
+        keeping.remove(attempt);
+    }
 
     @Override
     public Set<String> storedRuns() {

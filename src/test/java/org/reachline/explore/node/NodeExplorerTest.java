@@ -129,7 +129,9 @@ class NodeExplorerTest {
         assertThat(nodes.get("c").storedRuns()).containsExactly("run");
     }
 
-    @ParameterizedTest @ValueSource(booleans = {false, true}) void holdersAreFoundAtTheirNewAddresses(boolean spared) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdersAreFoundAtTheirNewAddresses(boolean spared) {
         suspendPartWay();
         Transport links = network.join("d");
         Transport onlyToNewPorts = Reflection.newProxy(
@@ -139,9 +141,10 @@ class NodeExplorerTest {
                         : method.invoke(links, arguments));
         nodes.put("d", explorer(onlyToNewPorts));
         List<Peer> moved = Stream.of("a", "b", "c")
-                        .map(MemoryNetwork::peer)
-                        .map(old -> new Peer(old.name(), old.host(), 4711, old.machine())).toList();
- node("d").useStandIns(spared ? List.of() : moved, spared ? moved : List.of());
+                .map(MemoryNetwork::peer)
+                .map(old -> new Peer(old.name(), old.host(), 4711, old.machine()))
+                .toList();
+        node("d").useStandIns(spared ? List.of() : moved, spared ? moved : List.of());
 
         assertResumes(start(2, "d"));
     }

@@ -12,9 +12,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
-import org.reachline.testing.Outcomes;
 
 /** Three nodes save checkpoints and lose power, and a fourth resumes. */
 class RecoveryTest {
@@ -58,8 +56,6 @@ class RecoveryTest {
                 .isPositive();
     }
 
-    
-
     @Test
     void whatIsLostForGoodIsRecomputedAfterOneWait() {
         Exploration exploration = resumeWithout(holders, FOR_EVER);
@@ -96,19 +92,21 @@ class RecoveryTest {
     }
 
     @Test
- void aLostCopyIsMadeAgainThoughNoAttemptFollows() {
-   saveAndLosePower(2);
-   for (Peer lost : holders) {
-     world.node(lost).disk.wipe();
-     world.keepCalmly(world.peers.getLast(), holders);
-     world.timeline.runUntil(() -> false, Duration.ofSeconds(30));
-   }
-   long saved = world.catalog.savedStates();
+    void aLostCopyIsMadeAgainThoughNoAttemptFollows() {
+        saveAndLosePower(2);
+        for (Peer lost : holders) {
+            world.node(lost).disk.wipe();
+            world.keepCalmly(world.peers.getLast(), holders);
+            world.timeline.runUntil(() -> false, Duration.ofSeconds(30));
+        }
+        long saved = world.catalog.savedStates();
 
-   assertThat(resumedStates(world.startCalmly(holders, List.of(world.peers.getLast())))).isPositive().isEqualTo(saved);
- }
+        assertThat(resumedStates(world.startCalmly(holders, List.of(world.peers.getLast()))))
+                .isPositive()
+                .isEqualTo(saved);
+    }
 
-@Test
+    @Test
     void theOldestCheckpointStaysWhileItIsTheOnlyWholeOne() {
         saveAndLosePower(3);
         holders.forEach(peer -> List.of("manifest-1-2", "manifest-1-3").forEach(world.node(peer).disk::delete));

@@ -1,7 +1,7 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.testing.Outcomes;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +19,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.Outcomes;
 
 /**
  * Explores one task on simulated nodes while faults strike, with a careless scheduler that resizes groups at random and
@@ -115,11 +116,20 @@ final class SearchSimulation {
     }
 
     /** Has a node look after the checkpoint, in place of an attempt. */
- void keepCalmly(Peer keeper, List<Peer> spares) { attempt++; node(keeper).host.keep(RUN, attempt, spares, catalog.open(attempt)); }
+    void keepCalmly(Peer keeper, List<Peer> spares) {
+        attempt++;
+        node(keeper).host.keep(RUN, attempt, spares, catalog.open(attempt));
+    }
 
-Outcome awaitRightOutcome(Exploration exploration) { timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1)); assertThat(exploration.outcome()).isCompleted(); Outcomes.assertRight(space.task(), exploration.outcome().join()); assertThat(breaches).isEmpty(); return exploration.outcome().join(); }
+    Outcome awaitRightOutcome(Exploration exploration) {
+        timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+        assertThat(exploration.outcome()).isCompleted();
+        Outcomes.assertRight(space.task(), exploration.outcome().join());
+        assertThat(breaches).isEmpty();
+        return exploration.outcome().join();
+    }
 
-/** Runs until an answer has come and all attempts have died down. */
+    /** Runs until an answer has come and all attempts have died down. */
     void run() {
         startAttempt();
         scheduleFault();

@@ -1,15 +1,16 @@
 package org.reachline.explore.simulation;
 
-import org.junit.jupiter.api.Test;
-import org.reachline.model.task.Task;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import org.reachline.testing.Models;
-import org.reachline.explore.Exploration;
-import org.reachline.platform.transport.Peer;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.explore.Exploration;
+import org.reachline.model.task.Task;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.Models;
 
 /** Three nodes save most of a search and lose power. Two others begin it anew while those are silent. */
 class SilentHoldersTest {
@@ -52,7 +53,8 @@ class SilentHoldersTest {
         world.startCalmly(holders, List.of());
         world.timeline.runUntil(() -> world.catalog.commits() > commits, Duration.ofHours(1));
         holders.forEach(peer -> world.restart(world.node(peer)));
-        holders.subList(0, absent).forEach(peer -> world.node(peer).pause(Duration.ofMinutes(3).toNanos()));
+        holders.subList(0, absent)
+                .forEach(peer -> world.node(peer).pause(Duration.ofMinutes(3).toNanos()));
         return world.catalog.savedStates();
     }
 

@@ -54,7 +54,7 @@ public final class ClusterClient implements AutoCloseable {
     private final CredentialFilter filter;
 
     public ClusterClient(ClusterFile cluster) {
-        this(cluster, new ClientPatience(System::nanoTime));
+        this(cluster, new ClientPatience(AwakeClock.OF_PROCESS::nanos));
     }
 
     ClusterClient(ClusterFile cluster, ClientPatience patience) {

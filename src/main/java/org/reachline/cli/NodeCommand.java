@@ -18,6 +18,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.process.HeapWatch;
+import org.reachline.cluster.process.LogSpool;
 import org.reachline.cluster.web.ApiServer;
 import org.reachline.platform.concurrent.ThreadFailures;
 import org.reachline.platform.transport.Peer;
@@ -70,6 +71,7 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config =
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), kept);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
+        LogSpool.takeOverStandardError();
         HeapWatch.start(ExitCode.NO_VERDICT);
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);

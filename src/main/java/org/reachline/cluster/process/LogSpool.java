@@ -1,0 +1,85 @@
+package org.reachline.cluster.process;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.ByteBuffer;
+
+/**
+ * Passes a log on by a thread of its own, so that a reader that stops reading cannot stop the node. What does not fit
+ * meanwhile is left out, and a line says so. It allocates nothing, since a full heap must be logged too. Thread-safe.
+ */
+public final class LogSpool extends OutputStream {
+    private static final int BYTES = 1 << 20;
+
+    /** While the reader keeps up, a line is awaited this long, so that the last words before a halt arrive. */
+    private static final long PATIENCE_MILLIS = 200;
+
+    private static final byte[] GAP =
+            "\nWARN Lines are missing here, since the log was not being read\n".getBytes(US_ASCII);
+
+    private final OutputStream reader;
+    private final ByteBuffer waiting = ByteBuffer.allocate(BYTES + GAP.length);
+    private boolean inGap;
+
+    LogSpool(OutputStream reader) {
+        this.reader = reader;
+        Thread.ofPlatform().daemon().name("log").start(this::passOn);
+    }
+
+    public static void takeOverStandardError() {
+        System.setErr(new PrintStream(new LogSpool(System.err), false, System.err.charset()));
+    }
+
+    @Override
+    public void write(int oneByte) {
+        write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    @SuppressWarnings("WaitNotInLoop") // An early end of the wait does no harm.
+    public synchronized void write(byte[] bytes, int offset, int length) {
+        boolean keepsUp = waiting.position() == 0;
+        boolean fits = length <= BYTES - waiting.position();
+        if (fits) {
+            waiting.put(bytes, offset, length);
+        } else if (!inGap) {
+            waiting.put(GAP);
+        }
+        inGap = !fits;
+        if (keepsUp) {
+            notifyAll();
+            try {
+                wait(PATIENCE_MILLIS);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void passOn() {
+        int count = 0;
+        while (true) {
+            try {
+                count = awaitBytesAfter(count);
+                reader.write(waiting.array(), 0, count);
+            } catch (IOException _) {
+                // The reader is gone or its disk is full, and there is nobody to tell.
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    /** Drops the bytes that have been passed on, and returns how many are waiting. Writers only append to those. */
+    private synchronized int awaitBytesAfter(int passed) throws InterruptedException {
+        waiting.flip().position(passed).compact();
+        notifyAll();
+        while (waiting.position() == 0) {
+            wait();
+        }
+        return waiting.position();
+    }
+}

@@ -1,4 +1,5 @@
 package org.reachline.check;
+import java.util.Optional;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -45,7 +46,9 @@ public record RevisionComparison(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lineChanged,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Growth> grown,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
-    /** Whether the revision has broken anything. */
+    private static final String UNKNOWN = "not known, since the models were not compared: ";
+
+/** Whether the revision has broken anything. */
     public enum Verdict {
         NOTHING_NEW,
         NEW,
@@ -81,7 +84,19 @@ public record RevisionComparison(
         grown = Objects.requireNonNullElse(grown, List.of());
     }
 
-    /** Returns what the comparison shows, given the status of its result. */
+    /** Returns one that could not be made. Any of the revision's findings may be new, and it may check less. */
+public static RevisionComparison unfinished(List<String> findings, String cause) {
+List<String> none = List.of();
+List<String> unknown = List.of(UNKNOWN + cause);
+return new RevisionComparison(none, unknown, none, none, none, findings, List.of(), unknown, none, none, List.of(), null);
+}
+
+/** Says why it is {@link #unfinished}, if it is. */
+public Optional<String> whyUnfinished() {
+return weakened.stream().filter(line -> line.startsWith(UNKNOWN)).findFirst();
+}
+
+/** Returns what the comparison shows, given the status of its result. */
     public Verdict verdict(Status status) {
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;

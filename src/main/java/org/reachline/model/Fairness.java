@@ -1,4 +1,5 @@
 package org.reachline.model;
+import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -63,7 +64,7 @@ public final class Fairness {
                         _ -> of(select(fair, configurations), select(rare, configurations)));
     }
 
-    private static List<Fires> select(List<Fires> lines, List<Integer> configurations) {
+    private static List<Fires> select(List<Fires> lines, List<Integer> configurations) { JobBudget.spend(lines.size());
         return lines.stream()
                 .map(steps -> new Fires(configurations.stream()
                         .map(index -> index == NOWHERE

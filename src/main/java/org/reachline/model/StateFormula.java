@@ -1,4 +1,5 @@
 package org.reachline.model;
+import org.reachline.platform.memory.JobBudget;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,7 +101,7 @@ public sealed interface StateFormula {
     }
 
     /** Returns the same formula for a model that has only these configurations, in this order. */
-    default StateFormula select(List<Integer> configurations) {
+    default StateFormula select(List<Integer> configurations) { JobBudget.spend(configurations.size());
         return switch (this) {
             case Marking marking ->
                 new Marking(configurations.stream().map(marking.formulas()::get).toList());

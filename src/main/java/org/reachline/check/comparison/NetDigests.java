@@ -1,4 +1,5 @@
 package org.reachline.check.comparison;
+import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
@@ -28,7 +29,7 @@ final class NetDigests {
     }
 
     /** Returns the digest of a text that some parts follow, in this order. */
-    static HashCode digest(String text, HashCode... parts) {
+    static HashCode digest(String text, HashCode... parts) { JobBudget.spend(1);
         Hasher hasher = Hashing.murmur3_128().newHasher().putInt(parts.length).putUnencodedChars(text);
         for (HashCode part : parts) {
             hasher.putBytes(part.asBytes());

@@ -1,4 +1,10 @@
 package org.reachline.check.comparison;
+import org.reachline.model.task.CheckOptions;
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.reachline.platform.concurrent.Interruption;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -32,7 +38,10 @@ import org.reachline.semantics.warning.Warning;
  * only if its line is unchanged ({@link FindingLines}). Names match exactly, unless the two are the {@link SameModel}.
  */
 public final class RevisionComparer {
-    private final CheckedModel revised;
+    /** However short the time limit, a comparison may take this long. */
+private static final long LEAST_MILLIS = 10_000;
+
+private final CheckedModel revised;
     private final Result oldResult;
     private final Set<Finding> now;
     private final Set<Finding> before;
@@ -60,7 +69,27 @@ public final class RevisionComparer {
         return (sources.asked().knownByName() ? comparison.knownByName() : comparison).addedTo(result);
     }
 
-    private RevisionComparison withNothing() {
+    /** Does the same within a job's time limit, if it has one. Past that, the result keeps its own verdicts. */
+public static Result add(Result result, Result old, Sources sources, CheckOptions options) {
+BooleanSupplier overdue = options.timeLimitMillis() > 0 ? Interruption.after(Duration.ofMillis(Math.max(options.timeLimitMillis(), LEAST_MILLIS))) : () -> false;
+return addUnless(overdue, options.timeLimitError(), result, () -> add(result, old, sources));
+}
+
+static Result addUnless(BooleanSupplier overdue, String cause, Result result, Supplier<Result> compared) {
+try {
+return Interruption.call(overdue, compared);
+} catch (CancellationException interrupted) {
+Interruption.poll();
+return uncompared(result, cause);
+}
+}
+
+/** Adds a comparison that vouches for nothing. */
+public static Result uncompared(Result result, String cause) {
+return RevisionComparison.unfinished(names(Set.copyOf(Findings.of(result))), cause).addedTo(result);
+}
+
+private RevisionComparison withNothing() {
         List<String> none = List.of();
         return new RevisionComparison(
                 none,

@@ -1,4 +1,5 @@
 package org.reachline.check.exchange;
+import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -75,7 +76,7 @@ final class EntryTruths {
         Map<Hope, T> known = all.computeIfAbsent(formula, _ -> new HashMap<>());
         T value = known.get(hope);
         if (value == null) {
-            Interruption.poll();
+            JobBudget.spend(1);
             value = work.get();
             known.put(hope, value);
         }

@@ -1,4 +1,5 @@
 package org.reachline.check.job;
+import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -36,14 +37,14 @@ public final class DriverThreads implements AutoCloseable {
     private final AtomicLong jobs = new AtomicLong();
 
     private final class Step implements Runnable {
-        private final long job;
+        private final long job; private final JobBudget budget;
         private final Runnable action;
         private final Consumer<Throwable> onStuck;
         private volatile boolean polled;
         private volatile int silentLooks;
         private int looks;
 
-        Step(long job, Runnable action, Consumer<Throwable> onStuck) {
+        Step(long job, JobBudget budget, Runnable action, Consumer<Throwable> onStuck) { this.budget = budget;
             this.job = job;
             this.action = action;
             this.onStuck = onStuck;
@@ -53,7 +54,7 @@ public final class DriverThreads implements AutoCloseable {
         public void run() {
             running.add(this);
             try {
-                Interruption.run(this::notePoll, action);
+                budget.run(() -> Interruption.run(this::notePoll, action));
             } finally {
                 running.remove(this);
             }
@@ -98,14 +99,14 @@ public final class DriverThreads implements AutoCloseable {
 
     /** Returns the executor of a job that is newer than all so far. */
     public Executor forNextJob(Consumer<Throwable> onStuck) {
-        long job = jobs.getAndIncrement();
-        return action -> pool.execute(new Step(job, action, onStuck));
+        return forJob(jobs.getAndIncrement(), onStuck);
     }
 
     /** Returns the executor of a job that goes before all so far. */
     public Executor forUrgentJob(Consumer<Throwable> onStuck) {
-        long job = -jobs.incrementAndGet();
-        return action -> pool.execute(new Step(job, action, onStuck));
+        return forJob(-jobs.incrementAndGet(), onStuck); }
+
+private Executor forJob(long job, Consumer<Throwable> onStuck) { JobBudget budget = new JobBudget(); return action -> pool.execute(new Step(job, budget, action, onStuck));
     }
 
     /** Drops the steps that have not begun, and all later ones. */

@@ -1,4 +1,6 @@
 package org.reachline.check.job;
+import java.util.concurrent.CancellationException;
+import org.reachline.platform.concurrent.Interruption;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +17,15 @@ import org.reachline.model.task.CheckOptions;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
 public final class LocalJob implements Job {
-    private final JobLabel label;
+    /** A model that is read so soon after the time limit may still have a stored answer. */
+private static final long READING_GRACE_MILLIS = 2_000;
+
+private final JobLabel label;
     private final Supplier<ParsedModel> model;
     private final CheckOptions options;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    private volatile boolean ranOutOfHeap;
+    private final CompletableFuture<Void> read = new CompletableFuture<>(); private volatile boolean ranOutOfHeap;
 
     /** Makes a job that was submitted {@code age} ago, and has {@code spent} a part of its time limit. */
     public LocalJob(
@@ -32,12 +37,16 @@ public final class LocalJob implements Job {
 
     /** Has the executor read the model and start on its tasks. */
     public void begin(TaskRunner runner, Executor executor) {
-        executor.execute(() -> drive(runner, executor));
+        if (label.spent().isPositive()) {
+// Its time is already running.
+limitReading(runner);
+}
+executor.execute(() -> drive(runner, executor));
     }
 
     private void drive(TaskRunner runner, Executor executor) {
         try {
-            ParsedModel parsed = model.get();
+            ParsedModel parsed = read(runner);
             JobDriver started = JobDriver.start(label, parsed, options, runner, executor);
             var _ = result.thenRun(started::cancel);
             var _ = started.result().thenAccept(last -> {
@@ -47,12 +56,25 @@ public final class LocalJob implements Job {
         } catch (ModelException invalid) {
             result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
         } catch (RuntimeException | Error failure) {
+if (failure instanceof CancellationException && result.isDone()) { return; }
             ranOutOfHeap = failure instanceof OutOfMemoryError;
             fail(failure);
         }
     }
 
-    /** Ends it as failed, whatever its steps are doing. */
+    private ParsedModel read(TaskRunner runner) {
+limitReading(runner);
+try { return Interruption.call(result::isDone, model); } finally { read.complete(null); }
+}
+
+/** Once the model is read, the driver watches the time limit. */
+private void limitReading(TaskRunner runner) {
+if (options.timeLimitMillis() > 0) {
+JobTimer.start(runner, label.millisLeftOf(options.timeLimitMillis()) + READING_GRACE_MILLIS, CompletableFuture.anyOf(read, result), () -> result.complete(label.unanswered(Status.FAILED, options.timeLimitError())));
+}
+}
+
+/** Ends it as failed, whatever its steps are doing. */
     public void fail(Throwable cause) {
         result.complete(label.unanswered(Status.FAILED, Failures.describe(cause)));
     }

@@ -1,4 +1,5 @@
 package org.reachline.check.plan;
+import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -51,6 +52,7 @@ final class PlannedRun implements TaskRun {
     private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final CheckOptions options;
+    private final JobBudget budget = new JobBudget();
     private final Function<List<Member>, Exploration> explorer;
     private final AtomicLong planningReports = new AtomicLong();
     private final UnreportedWork unreportedPlanning = new UnreportedWork(this::planningNanos);
@@ -199,7 +201,7 @@ final class PlannedRun implements TaskRun {
     /** Does some of the run's work, which is interrupted when the run is cancelled. */
     <T> T unlessCancelled(Supplier<T> work) {
         try {
-            return Interruption.call(() -> cancelled, work);
+            return budget.call(() -> Interruption.call(() -> cancelled, work));
         } catch (CancellationException interrupted) {
             throwIfCancelled();
             throw interrupted;

@@ -1,4 +1,6 @@
 package org.reachline.cli.checking;
+import org.reachline.check.Failures;
+import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -47,7 +49,7 @@ final class LocalChecks implements Checks {
                         .thenCombineAsync(
                                 oldResult.get(),
                                 (own, earlier) -> RevisionComparer.appliesTo(own)
-                                        ? RevisionComparer.add(own, earlier, sources.get())
+                                        ? compare(own, earlier, sources.get())
                                         : own);
         return new Ticket(
                 result.exceptionally(failure -> CommandFailures.asResult(name, "", failure)),
@@ -55,8 +57,15 @@ final class LocalChecks implements Checks {
                 () -> ModelReader.read(sources.get()));
     }
 
-    @Override
-    public void close() {
+    private Result compare(Result own, Result earlier, Sources sources) {
+try {
+return new JobBudget().call(() -> RevisionComparer.add(own, earlier, sources, options));
+} catch (OutOfMemoryError full) {
+return RevisionComparer.uncompared(own, Failures.describe(full));
+}
+}
+
+@Override public void close() {
         checker.close();
     }
 }

@@ -1,4 +1,5 @@
 package org.reachline.cluster.engine;
+import org.reachline.platform.concurrent.Interruption;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
@@ -62,7 +63,7 @@ final class ClusterJob {
         Sources old = RevisionComparer.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : oldResult.get().thenApply(earlier -> RevisionComparer.add(own, earlier, sources.get()));
+                : oldResult.get().thenApplyAsync(earlier -> Interruption.call(cancelled::isDone, () -> RevisionComparer.add(own, earlier, sources.get(), spec.options())), steps);
     }
 
     private CompletableFuture<Result> checkOld() {

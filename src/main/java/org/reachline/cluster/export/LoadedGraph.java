@@ -1,4 +1,5 @@
 package org.reachline.cluster.export;
+import org.reachline.platform.memory.JobBudget;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -70,7 +71,7 @@ final class LoadedGraph implements AutoCloseable {
                         .name("export-", 0)
                         .stackSize(STACK_BYTES)
                         .factory());
-        writer = start(() -> load(ModelReader.read(sources.unpack()), source));
+        writer = start(() -> new JobBudget().call(() -> load(ModelReader.read(sources.unpack()), source)));
     }
 
     CompletableFuture<?> loading() {

@@ -1,4 +1,5 @@
 package org.reachline.cluster.node;
+import org.reachline.platform.memory.OldGeneration;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;

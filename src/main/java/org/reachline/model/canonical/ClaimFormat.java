@@ -1,4 +1,5 @@
 package org.reachline.model.canonical;
+import org.reachline.platform.memory.JobBudget;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -72,7 +73,7 @@ final class ClaimFormat {
         }
     }
 
-    static StateFormula readFormula(NumberReader in) {
+    static StateFormula readFormula(NumberReader in) { JobBudget.spend(1);
         Kind kind = Kind.read(in);
         if (kind == Kind.MARKING) {
             return new StateFormula.Marking(in.readList(() -> TaskReader.readFormula(in)));

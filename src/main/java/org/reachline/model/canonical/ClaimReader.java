@@ -1,4 +1,5 @@
 package org.reachline.model.canonical;
+import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -65,7 +66,7 @@ final class ClaimReader {
         return Bytes.concat(start, Arrays.copyOfRange(claim, in.position(), claim.length));
     }
 
-    private Claim read() {
+    private Claim read() { JobBudget.spend(1);
         named.clear();
         Kind kind = Kind.read(in);
         return switch (kind) {

@@ -1,4 +1,5 @@
 package org.reachline.model.canonical;
+import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class ClaimWriter {
     }
 
     ClaimBytes write(Claim claim) {
-        Interruption.poll();
+        JobBudget.spend(1);
         NumberWriter out = new NumberWriter();
         List<SharedPart> parts = switch (claim) {
             case Claim.Holds holds ->

@@ -1,4 +1,5 @@
 package org.reachline.model.canonical;
+import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -17,7 +18,7 @@ public final class LabelledGraph {
     private boolean symmetric;
 
     /** Returns the new vertex. Vertices are numbered from 0. */
-    public int addVertex(long colour) {
+    public int addVertex(long colour) { JobBudget.spend(1);
         if (vertexCount == colours.length) {
             colours = Arrays.copyOf(colours, 2 * vertexCount);
         }

@@ -1,4 +1,5 @@
 package org.reachline.model.canonical;
+import org.reachline.platform.memory.JobBudget;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -78,7 +79,7 @@ final class TaskReader {
                 Location.NONE);
     }
 
-    private Transition readTransition() {
+    private Transition readTransition() { JobBudget.spend(1);
         return new Transition(
                 Placeholder.TRANSITION.of(configuration, transitions++),
                 in.readList(() -> new Transition.Take(in.readInt(), in.readInt(), in.readLong(), readLatest())),
@@ -97,7 +98,7 @@ final class TaskReader {
                 : new Transition.Test(start == 1 ? Transition.Test.NO_PLACE : start - 2, in.readInt(), in.readFlag());
     }
 
-    private Instance readInstance() {
+    private Instance readInstance() { JobBudget.spend(1);
         String name = Placeholder.INSTANCE.of(configuration, instances++);
         List<Integer> ownPlaces = range(ownedPlaces, in.readInt());
         List<Integer> ownTransitions = range(ownedTransitions, in.readInt());
@@ -106,7 +107,7 @@ final class TaskReader {
         return new Instance(name, name, ownPlaces, ownTransitions, in.readList(this::readInstance), Location.NONE);
     }
 
-    private Switch readSwitch() {
+    private Switch readSwitch() { JobBudget.spend(1);
         return new Switch(
                 Placeholder.SWITCH.of(0, switches++),
                 in.readInt(),
@@ -125,7 +126,7 @@ final class TaskReader {
                 new Switch.KeptPlace(in.readInt(), in.readInt(), in.readFlag()), first -> first);
     }
 
-    static Formula readFormula(NumberReader in) {
+    static Formula readFormula(NumberReader in) { JobBudget.spend(1);
         int kind = in.readInt();
         return switch (kind) {
             case TaskWriter.NOT -> new Formula.Not(readFormula(in));

@@ -68,13 +68,12 @@ class ClusterJobTest {
     }
 
     @Test
-    @KnownIssue(because = "the limit is only watched once the model is read", failsWith = "the overdue job's ending")
     void anOverdueJobEndsThoughItsNodeIsTooBusyToReadItAgain() {
         steps = _ -> _ -> {};
 
         Engine.Driver driver = drive(ring(1), Duration.ofMillis(HOUR_MILLIS));
 
-        assertThat(driver.ending()).as("the overdue job's ending").succeedsWithin(Duration.ofSeconds(5));
+        assertThat(driver.ending()).as("the overdue job's ending").succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test

@@ -1,8 +1,9 @@
 package org.reachline.model.language.diagnostic;
+import org.reachline.platform.memory.JobBudget;
 
 import org.reachline.model.Location;
 
-/** A running total that is held to a limit. Not thread-safe. */
+/** A running total that is held to a limit. Elements are also charged to the {@link JobBudget}. Not thread-safe. */
 public final class LimitedTotal {
     private final Limit limit;
     private long spent;
@@ -14,6 +15,6 @@ public final class LimitedTotal {
     /** Throws {@link ModelException} if the total passes the limit. */
     public void spend(long amount, Location location) {
         spent += amount;
-        limit.check(spent, location);
+        limit.check(spent, location); JobBudget.spend(limit == Limit.ELEMENTS ? amount : 0);
     }
 }

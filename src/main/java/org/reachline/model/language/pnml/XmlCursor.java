@@ -1,4 +1,5 @@
 package org.reachline.model.language.pnml;
+import org.reachline.platform.concurrent.Interruption;
 
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
@@ -119,7 +120,7 @@ final class XmlCursor {
     }
 
     private int next() throws XMLStreamException {
-        int event = reader.next();
+        Interruption.poll(); int event = reader.next();
         if (watcher != null) {
             switch (event) {
                 case XMLStreamConstants.START_ELEMENT -> watcher.enter(start());

@@ -1,4 +1,5 @@
 package org.reachline.model.language.syntax;
+import org.reachline.platform.memory.JobBudget;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -46,7 +47,7 @@ final class Lexer {
         }
     }
 
-    SourceToken next() {
+    SourceToken next() { JobBudget.spend(1);
         skipSpace();
         while (peek() == '#') {
             skipWhile(character -> !isLineBreak(character));

@@ -1,4 +1,5 @@
 package org.reachline.model.language.text;
+import org.reachline.platform.memory.JobBudget;
 
 import static com.google.common.collect.Lists.transform;
 
@@ -36,7 +37,7 @@ final class Flattener {
                 root.name.text(), places, transitions, invariants, instances(root), root.name.location());
     }
 
-    private void add(InstanceScope scope) {
+    private void add(InstanceScope scope) { JobBudget.spend(1);
         for (Member.Place place : scope.block.places.values()) {
             places.add(new Place(scope.prefix + place.name().text(), scope.value(place.tokens())));
         }

@@ -101,7 +101,7 @@ public final class PropertyResolver implements PropertyNames {
 
     @Override
     public StateFormula live(Reference path) {
-        Interruption.awaitEndOfPause();
+        
         return StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
     }
 

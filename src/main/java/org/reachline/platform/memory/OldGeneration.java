@@ -1,4 +1,4 @@
-package org.reachline.cluster.node;
+package org.reachline.platform.memory;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -7,7 +7,7 @@ import java.lang.management.MemoryUsage;
 import java.util.List;
 
 /** The part of the Java heap that holds what lasts. Thread-safe. */
-final class OldGeneration {
+public final class OldGeneration {
     private static final double FULL_SHARE = 0.95;
 
     /** Only the old generation supports a threshold. */
@@ -16,7 +16,7 @@ final class OldGeneration {
             .toList();
 
     /** Tells whether its last collection left it full. */
-    boolean full() {
+    public boolean full() {
         return pools.stream().anyMatch(pool -> full(pool.getCollectionUsage()) && full(pool.getUsage()));
     }
 

@@ -1,5 +1,4 @@
 package org.reachline.check;
-import java.util.Optional;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ public record RevisionComparison(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     private static final String UNKNOWN = "not known, since the models were not compared: ";
 
-/** Whether the revision has broken anything. */
+    /** Whether the revision has broken anything. */
     public enum Verdict {
         NOTHING_NEW,
         NEW,
@@ -85,18 +85,19 @@ public record RevisionComparison(
     }
 
     /** Returns one that could not be made. Any of the revision's findings may be new, and it may check less. */
-public static RevisionComparison unfinished(List<String> findings, String cause) {
-List<String> none = List.of();
-List<String> unknown = List.of(UNKNOWN + cause);
-return new RevisionComparison(none, unknown, none, none, none, findings, List.of(), unknown, none, none, List.of(), null);
-}
+    public static RevisionComparison unfinished(List<String> findings, String cause) {
+        List<String> none = List.of();
+        List<String> unknown = List.of(UNKNOWN + cause);
+        return new RevisionComparison(
+                none, unknown, none, none, none, findings, List.of(), unknown, none, none, List.of(), null);
+    }
 
-/** Says why it is {@link #unfinished}, if it is. */
-public Optional<String> whyUnfinished() {
-return weakened.stream().filter(line -> line.startsWith(UNKNOWN)).findFirst();
-}
+    /** Says why it is {@link #unfinished}, if it is. */
+    public Optional<String> whyUnfinished() {
+        return weakened.stream().filter(line -> line.startsWith(UNKNOWN)).findFirst();
+    }
 
-/** Returns what the comparison shows, given the status of its result. */
+    /** Returns what the comparison shows, given the status of its result. */
     public Verdict verdict(Status status) {
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;

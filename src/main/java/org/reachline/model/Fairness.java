@@ -1,5 +1,4 @@
 package org.reachline.model;
-import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.platform.memory.JobBudget;
 
 /**
  * The {@code fair} and {@code rare} lines that bear on some claims. There may be very many of both, so claims share them: equal lines
@@ -64,7 +64,8 @@ public final class Fairness {
                         _ -> of(select(fair, configurations), select(rare, configurations)));
     }
 
-    private static List<Fires> select(List<Fires> lines, List<Integer> configurations) { JobBudget.spend(lines.size());
+    private static List<Fires> select(List<Fires> lines, List<Integer> configurations) {
+        JobBudget.spend(lines.size());
         return lines.stream()
                 .map(steps -> new Fires(configurations.stream()
                         .map(index -> index == NOWHERE

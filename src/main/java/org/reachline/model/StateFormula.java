@@ -1,5 +1,4 @@
 package org.reachline.model;
-import org.reachline.platform.memory.JobBudget;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +6,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.platform.memory.JobBudget;
 
 /** A CTL formula over a model's states, in its fewest operators. Paths may end in any state at rest. */
 public sealed interface StateFormula {
@@ -101,7 +101,8 @@ public sealed interface StateFormula {
     }
 
     /** Returns the same formula for a model that has only these configurations, in this order. */
-    default StateFormula select(List<Integer> configurations) { JobBudget.spend(configurations.size());
+    default StateFormula select(List<Integer> configurations) {
+        JobBudget.spend(configurations.size());
         return switch (this) {
             case Marking marking ->
                 new Marking(configurations.stream().map(marking.formulas()::get).toList());

@@ -1,5 +1,4 @@
 package org.reachline.check.comparison;
-import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
@@ -12,6 +11,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Transition;
+import org.reachline.platform.memory.JobBudget;
 
 /**
  * Gives digests of what resolved formulas say in one configuration, by the names of its places and transitions. So they can be
@@ -29,7 +29,8 @@ final class NetDigests {
     }
 
     /** Returns the digest of a text that some parts follow, in this order. */
-    static HashCode digest(String text, HashCode... parts) { JobBudget.spend(1);
+    static HashCode digest(String text, HashCode... parts) {
+        JobBudget.spend(1);
         Hasher hasher = Hashing.murmur3_128().newHasher().putInt(parts.length).putUnencodedChars(text);
         for (HashCode part : parts) {
             hasher.putBytes(part.asBytes());

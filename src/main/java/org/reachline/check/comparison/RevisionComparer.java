@@ -1,23 +1,21 @@
 package org.reachline.check.comparison;
-import org.reachline.model.task.CheckOptions;
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import java.util.concurrent.CancellationException;
-import org.reachline.platform.concurrent.Interruption;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
@@ -30,6 +28,8 @@ import org.reachline.check.Status;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.warning.Rewording;
 import org.reachline.semantics.warning.Warning;
 
@@ -39,9 +39,9 @@ import org.reachline.semantics.warning.Warning;
  */
 public final class RevisionComparer {
     /** However short the time limit, a comparison may take this long. */
-private static final long LEAST_MILLIS = 10_000;
+    private static final long LEAST_MILLIS = 10_000;
 
-private final CheckedModel revised;
+    private final CheckedModel revised;
     private final Result oldResult;
     private final Set<Finding> now;
     private final Set<Finding> before;
@@ -70,26 +70,29 @@ private final CheckedModel revised;
     }
 
     /** Does the same within a job's time limit, if it has one. Past that, the result keeps its own verdicts. */
-public static Result add(Result result, Result old, Sources sources, CheckOptions options) {
-BooleanSupplier overdue = options.timeLimitMillis() > 0 ? Interruption.after(Duration.ofMillis(Math.max(options.timeLimitMillis(), LEAST_MILLIS))) : () -> false;
-return addUnless(overdue, options.timeLimitError(), result, () -> add(result, old, sources));
-}
+    public static Result add(Result result, Result old, Sources sources, CheckOptions options) {
+        BooleanSupplier overdue = options.timeLimitMillis() > 0
+                ? Interruption.after(Duration.ofMillis(Math.max(options.timeLimitMillis(), LEAST_MILLIS)))
+                : () -> false;
+        return addUnless(overdue, options.timeLimitError(), result, () -> add(result, old, sources));
+    }
 
-static Result addUnless(BooleanSupplier overdue, String cause, Result result, Supplier<Result> compared) {
-try {
-return Interruption.call(overdue, compared);
-} catch (CancellationException interrupted) {
-Interruption.poll();
-return uncompared(result, cause);
-}
-}
+    static Result addUnless(BooleanSupplier overdue, String cause, Result result, Supplier<Result> compared) {
+        try {
+            return Interruption.call(overdue, compared);
+        } catch (CancellationException interrupted) {
+            Interruption.poll();
+            return uncompared(result, cause);
+        }
+    }
 
-/** Adds a comparison that vouches for nothing. */
-public static Result uncompared(Result result, String cause) {
-return RevisionComparison.unfinished(names(Set.copyOf(Findings.of(result))), cause).addedTo(result);
-}
+    /** Adds a comparison that vouches for nothing. */
+    public static Result uncompared(Result result, String cause) {
+        return RevisionComparison.unfinished(names(Set.copyOf(Findings.of(result))), cause)
+                .addedTo(result);
+    }
 
-private RevisionComparison withNothing() {
+    private RevisionComparison withNothing() {
         List<String> none = List.of();
         return new RevisionComparison(
                 none,

@@ -1,5 +1,4 @@
 package org.reachline.check.exchange;
-import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
-import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.JobBudget;
 
 /**
  * Works out at which entries the parts of one property hold, from the inside out, and with that folds them for each region. Not

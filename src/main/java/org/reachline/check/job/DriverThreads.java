@@ -1,5 +1,4 @@
 package org.reachline.check.job;
-import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.SchedulingThread;
+import org.reachline.platform.memory.JobBudget;
 
 /**
  * The threads that read models and take the steps of their jobs. The oldest job goes first, so that one that is nearly
@@ -37,14 +37,16 @@ public final class DriverThreads implements AutoCloseable {
     private final AtomicLong jobs = new AtomicLong();
 
     private final class Step implements Runnable {
-        private final long job; private final JobBudget budget;
+        private final long job;
+        private final JobBudget budget;
         private final Runnable action;
         private final Consumer<Throwable> onStuck;
         private volatile boolean polled;
         private volatile int silentLooks;
         private int looks;
 
-        Step(long job, JobBudget budget, Runnable action, Consumer<Throwable> onStuck) { this.budget = budget;
+        Step(long job, JobBudget budget, Runnable action, Consumer<Throwable> onStuck) {
+            this.budget = budget;
             this.job = job;
             this.action = action;
             this.onStuck = onStuck;
@@ -104,9 +106,12 @@ public final class DriverThreads implements AutoCloseable {
 
     /** Returns the executor of a job that goes before all so far. */
     public Executor forUrgentJob(Consumer<Throwable> onStuck) {
-        return forJob(-jobs.incrementAndGet(), onStuck); }
+        return forJob(-jobs.incrementAndGet(), onStuck);
+    }
 
-private Executor forJob(long job, Consumer<Throwable> onStuck) { JobBudget budget = new JobBudget(); return action -> pool.execute(new Step(job, budget, action, onStuck));
+    private Executor forJob(long job, Consumer<Throwable> onStuck) {
+        JobBudget budget = new JobBudget();
+        return action -> pool.execute(new Step(job, budget, action, onStuck));
     }
 
     /** Drops the steps that have not begun, and all later ones. */

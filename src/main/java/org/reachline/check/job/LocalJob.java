@@ -1,8 +1,7 @@
 package org.reachline.check.job;
-import java.util.concurrent.CancellationException;
-import org.reachline.platform.concurrent.Interruption;
 
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -14,18 +13,21 @@ import org.reachline.check.TaskRunner;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.Interruption;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
 public final class LocalJob implements Job {
     /** A model that is read so soon after the time limit may still have a stored answer. */
-private static final long READING_GRACE_MILLIS = 2_000;
+    private static final long READING_GRACE_MILLIS = 2_000;
 
-private final JobLabel label;
+    private final JobLabel label;
     private final Supplier<ParsedModel> model;
     private final CheckOptions options;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    private final CompletableFuture<Void> read = new CompletableFuture<>(); private volatile boolean ranOutOfHeap;
+    private final CompletableFuture<Void> read = new CompletableFuture<>();
+    private volatile boolean hadTurn;
+    private volatile boolean ranOutOfHeap;
 
     /** Makes a job that was submitted {@code age} ago, and has {@code spent} a part of its time limit. */
     public LocalJob(
@@ -38,13 +40,14 @@ private final JobLabel label;
     /** Has the executor read the model and start on its tasks. */
     public void begin(TaskRunner runner, Executor executor) {
         if (label.spent().isPositive()) {
-// Its time is already running.
-limitReading(runner);
-}
-executor.execute(() -> drive(runner, executor));
+            // Its time is already running.
+            limitReading(runner);
+        }
+        executor.execute(() -> drive(runner, executor));
     }
 
     private void drive(TaskRunner runner, Executor executor) {
+        hadTurn = true;
         try {
             ParsedModel parsed = read(runner);
             JobDriver started = JobDriver.start(label, parsed, options, runner, executor);
@@ -56,27 +59,42 @@ executor.execute(() -> drive(runner, executor));
         } catch (ModelException invalid) {
             result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
         } catch (RuntimeException | Error failure) {
-if (failure instanceof CancellationException && result.isDone()) { return; }
+            if (failure instanceof CancellationException && result.isDone()) {
+                return;
+            }
             ranOutOfHeap = failure instanceof OutOfMemoryError;
             fail(failure);
         }
     }
 
     private ParsedModel read(TaskRunner runner) {
-limitReading(runner);
-try { return Interruption.call(result::isDone, model); } finally { read.complete(null); }
-}
+        limitReading(runner);
+        try {
+            return Interruption.call(result::isDone, model);
+        } finally {
+            read.complete(null);
+        }
+    }
 
-/** Once the model is read, the driver watches the time limit. */
-private void limitReading(TaskRunner runner) {
-if (options.timeLimitMillis() > 0) {
-JobTimer.start(runner, label.millisLeftOf(options.timeLimitMillis()) + READING_GRACE_MILLIS, CompletableFuture.anyOf(read, result), () -> result.complete(label.unanswered(Status.FAILED, options.timeLimitError())));
-}
-}
+    /** Once the model is read, the driver watches the time limit. */
+    private void limitReading(TaskRunner runner) {
+        if (options.timeLimitMillis() > 0) {
+            JobTimer.start(
+                    runner,
+                    label.millisLeftOf(options.timeLimitMillis()) + READING_GRACE_MILLIS,
+                    CompletableFuture.anyOf(read, result),
+                    () -> result.complete(label.unanswered(Status.FAILED, options.timeLimitError())));
+        }
+    }
 
-/** Ends it as failed, whatever its steps are doing. */
+    /** Ends it as failed, whatever its steps are doing. */
     public void fail(Throwable cause) {
         result.complete(label.unanswered(Status.FAILED, Failures.describe(cause)));
+    }
+
+    /** Tells whether its executor has found time for it. */
+    public boolean hasHadItsTurn() {
+        return hadTurn;
     }
 
     /** Tells whether it has failed because the heap was full while it read its model or joined its answers. */

@@ -1,5 +1,4 @@
 package org.reachline.check.plan;
-import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +30,7 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
 

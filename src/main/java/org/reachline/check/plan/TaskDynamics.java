@@ -1,8 +1,10 @@
 package org.reachline.check.plan;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
@@ -18,9 +20,9 @@ import org.reachline.model.task.Task;
  * unless they are urgent and so stop time.
  *
  * @param canonical the form of that, in which none of them has had any say
- * @param exits where the switches that it leaves out are open
+ * @param exits where the switches that it leaves out are open, as the bytes of a claim
  */
-record TaskDynamics(CanonicalTask canonical, CanonicalNumbering numbering, StateFormula exits) {
+record TaskDynamics(CanonicalTask canonical, CanonicalNumbering numbering, Supplier<byte[]> exits) {
     static TaskDynamics of(Task task) {
         Model model = task.model();
         List<Configuration> nets = model.configurations().stream()
@@ -43,7 +45,8 @@ record TaskDynamics(CanonicalTask canonical, CanonicalNumbering numbering, State
         return new TaskDynamics(
                 canonical,
                 new CanonicalNumbering(own.configurations(), own.places(), own.transitions(), switches),
-                StateFormula.opening(model, index -> !includes(model.switches().get(index))));
+                Suppliers.memoize(() -> canonical.bytesOf(new Claim.Count(StateFormula.opening(
+                        model, index -> !includes(model.switches().get(index)))))));
     }
 
     byte[] bytes() {
@@ -56,7 +59,7 @@ record TaskDynamics(CanonicalTask canonical, CanonicalNumbering numbering, State
      */
     byte[] bytesOf(Claim claim) {
         return claim instanceof Claim.LeadsTo
-                ? Bytes.concat(canonical.bytesOf(claim), canonical.bytesOf(new Claim.Count(exits)))
+                ? Bytes.concat(canonical.bytesOf(claim), exits.get())
                 : canonical.bytesOf(claim);
     }
 

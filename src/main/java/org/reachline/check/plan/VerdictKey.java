@@ -1,6 +1,7 @@
 package org.reachline.check.plan;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +44,7 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
 
     /** Returns for how many claims of one task a {@link #reordered} key is worth its cost. */
     static long mostReordered(TaskDynamics dynamics) {
-        long bytes = dynamics.bytes().length;
+        long bytes = (long) dynamics.bytes().length + dynamics.exits().get().length;
         return dynamics.canonical().isSymmetric() && bytes <= MOST_REORDERED_BYTES
                 ? REORDERING_WORK / bytes / bytes
                 : 0;
@@ -55,7 +56,17 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
      */
     static VerdictKey reordered(Task task, TaskDynamics dynamics, Claim claim) {
 
-        CanonicalTask alone = CanonicalTask.of(task.withClaims(List.of(withoutBounds(claim))));
+        Model model = task.model();
+        CanonicalTask alone = CanonicalTask.of(new Task(
+                new Model(
+                        Lists.transform(model.configurations(), TaskDynamics::withoutInvariants),
+                        model.switches(),
+                        model.rules(),
+                        model.initial()),
+                task.entries(),
+                task.seeksStandstill(),
+                task.seeksTimeLock(),
+                List.of(withoutBounds(claim))));
         Task ordered = CanonicalTask.decode(alone.bytes());
         TaskDynamics same = TaskDynamics.of(ordered);
         return Arrays.equals(same.bytes(), dynamics.bytes())

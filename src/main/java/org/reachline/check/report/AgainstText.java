@@ -68,7 +68,9 @@ public final class AgainstText {
     }
 
     private static String doubt(RevisionComparison against, Status status) {
-if (against.whyUnfinished().isPresent()) { return "what is new is " + against.whyUnfinished().orElseThrow(); }
+        if (against.whyUnfinished().isPresent()) {
+            return "what is new is " + against.whyUnfinished().orElseThrow();
+        }
         if (!against.fresh().isEmpty()) {
             return "the old model has no verdict, so these may be old: " + Wording.some(against.fresh());
         }

@@ -1,6 +1,4 @@
 package org.reachline.cli.checking;
-import org.reachline.check.Failures;
-import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.comparison.RevisionComparer;
@@ -17,6 +16,7 @@ import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.memory.JobBudget;
 
 /** Checks on this machine. The old model, if any, is checked once for all. */
 final class LocalChecks implements Checks {
@@ -48,9 +48,8 @@ final class LocalChecks implements Checks {
                 : job.result()
                         .thenCombineAsync(
                                 oldResult.get(),
-                                (own, earlier) -> RevisionComparer.appliesTo(own)
-                                        ? compare(own, earlier, sources.get())
-                                        : own);
+                                (own, earlier) ->
+                                        RevisionComparer.appliesTo(own) ? compare(own, earlier, sources.get()) : own);
         return new Ticket(
                 result.exceptionally(failure -> CommandFailures.asResult(name, "", failure)),
                 job::progress,
@@ -58,14 +57,15 @@ final class LocalChecks implements Checks {
     }
 
     private Result compare(Result own, Result earlier, Sources sources) {
-try {
-return new JobBudget().call(() -> RevisionComparer.add(own, earlier, sources, options));
-} catch (OutOfMemoryError full) {
-return RevisionComparer.uncompared(own, Failures.describe(full));
-}
-}
+        try {
+            return new JobBudget().call(() -> RevisionComparer.add(own, earlier, sources, options));
+        } catch (OutOfMemoryError full) {
+            return RevisionComparer.uncompared(own, Failures.describe(full));
+        }
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         checker.close();
     }
 }

@@ -1,11 +1,11 @@
 package org.reachline.cluster.engine;
-import org.reachline.platform.concurrent.Interruption;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,6 +20,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
@@ -63,7 +64,13 @@ final class ClusterJob {
         Sources old = RevisionComparer.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : oldResult.get().thenApplyAsync(earlier -> Interruption.call(cancelled::isDone, () -> RevisionComparer.add(own, earlier, sources.get(), spec.options())), steps);
+                : oldResult
+                        .get()
+                        .thenApplyAsync(
+                                earlier -> Interruption.call(
+                                        cancelled::isDone,
+                                        () -> RevisionComparer.add(own, earlier, sources.get(), spec.options())),
+                                steps);
     }
 
     private CompletableFuture<Result> checkOld() {
@@ -71,7 +78,7 @@ final class ClusterJob {
                 () -> OldModel.of(sources.get()), Duration.ZERO, spec.options().withoutFailFast());
     }
 
-    /** Completes on the job's executor. A lack of heap or threads fails the future, since another node may have room. */
+    /** Completes on the job's executor, unless that was too busy to begin it. A lack of heap or threads fails the future, since another node may have room. */
     private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {
         LocalJob job = new LocalJob(
                 spec.model(),
@@ -94,6 +101,6 @@ final class ClusterJob {
                             }
                             return result;
                         },
-                        steps);
+                        last -> (job.hasHadItsTurn() ? steps : ForkJoinPool.commonPool()).execute(last));
     }
 }

@@ -1,5 +1,4 @@
 package org.reachline.cluster.export;
-import org.reachline.platform.memory.JobBudget;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -26,6 +25,7 @@ import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.ScratchFile;
 import org.reachline.states.numbered.IdRange;
 import org.reachline.states.numbered.NumberedGraph;

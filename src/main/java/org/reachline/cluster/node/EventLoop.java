@@ -1,5 +1,4 @@
 package org.reachline.cluster.node;
-import org.reachline.platform.memory.OldGeneration;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -17,6 +16,7 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.OldGeneration;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Listener;
 import org.reachline.platform.transport.Peer;

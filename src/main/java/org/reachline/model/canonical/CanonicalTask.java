@@ -1,5 +1,10 @@
 package org.reachline.model.canonical;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,6 +31,10 @@ import org.reachline.model.task.Witness;
  * equal answers, however poor the labelling was.
  */
 public final class CanonicalTask {
+    /** The driver, the store and each method all decode the same task. They share one copy for as long as any holds it. */
+    private static final Map<HashCode, Task> DECODED =
+            new MapMaker().weakValues().makeMap();
+
     private final Task task;
     private final Model model;
     private final TaskOrder order;
@@ -79,7 +88,13 @@ public final class CanonicalTask {
 
     /** Returns the task that some canonical bytes are. Each instance's places, and its transitions, are adjacent. */
     public static Task decode(byte[] bytes) {
-        return TaskReader.read(bytes);
+        HashCode digest = Hashing.sha256().hashBytes(bytes);
+        Task known = DECODED.get(digest);
+        if (known != null) {
+            return known;
+        }
+        Task read = TaskReader.read(bytes);
+        return requireNonNullElse(DECODED.putIfAbsent(digest, read), read);
     }
 
     /** Returns the bytes, which must not be changed. */

@@ -1,5 +1,4 @@
 package org.reachline.model.canonical;
-import org.reachline.platform.memory.JobBudget;
 
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -7,6 +6,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.TaskOrder.NetOrder;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 
@@ -73,7 +73,8 @@ final class ClaimFormat {
         }
     }
 
-    static StateFormula readFormula(NumberReader in) { JobBudget.spend(1);
+    static StateFormula readFormula(NumberReader in) {
+        JobBudget.spend(1);
         Kind kind = Kind.read(in);
         if (kind == Kind.MARKING) {
             return new StateFormula.Marking(in.readList(() -> TaskReader.readFormula(in)));

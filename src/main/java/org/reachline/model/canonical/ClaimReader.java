@@ -1,5 +1,4 @@
 package org.reachline.model.canonical;
-import org.reachline.platform.memory.JobBudget;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import org.reachline.model.ClaimScope;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.ClaimFormat.Kind;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.NumberReader;
 
 /** Reads the claims of one task. They share what the task holds once. Use once. */
@@ -66,7 +66,8 @@ final class ClaimReader {
         return Bytes.concat(start, Arrays.copyOfRange(claim, in.position(), claim.length));
     }
 
-    private Claim read() { JobBudget.spend(1);
+    private Claim read() {
+        JobBudget.spend(1);
         named.clear();
         Kind kind = Kind.read(in);
         return switch (kind) {

@@ -1,5 +1,4 @@
 package org.reachline.model.canonical;
-import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.collect.MapMaker;
 import java.util.ArrayList;
@@ -11,7 +10,7 @@ import org.reachline.model.ClaimScope;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.ClaimFormat.Kind;
-import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.NumberWriter;
 
 /** Writes claims in the order of one task. {@link ClaimReader} reads the same fields in the same order. Thread-safe. */

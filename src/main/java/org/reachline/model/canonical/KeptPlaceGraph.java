@@ -22,6 +22,9 @@ final class KeptPlaceGraph {
     private final Map<Integer, Integer> familyVertices = new HashMap<>();
     private final Map<IntArrayList, Integer> sharedVertices = new HashMap<>();
 
+    /** Those of the switch at hand. */
+    private final IntArrayList keptFamilies = new IntArrayList();
+
     KeptPlaceGraph(LabelledGraph graph, List<NetGraph> nets, Model model) {
         this.graph = graph;
         this.nets = nets;
@@ -40,12 +43,13 @@ final class KeptPlaceGraph {
     /** Takes a switch that stays inside the task, and its vertex. */
     void add(Switch change, int vertex) {
         if (byFamilies) {
-            IntArrayList kept = new IntArrayList(change.kept().size());
+            keptFamilies.clear();
             change.kept()
-                    .forEach(place ->
-                            kept.add(2 * families.of(change.source(), place.source()) + (place.keepsClock() ? 1 : 0)));
-            kept.unstableSort(null);
-            graph.addEdge(vertex, sharedVertices.computeIfAbsent(kept, this::addShared), Role.PART.hash());
+                    .forEach(place -> keptFamilies.add(
+                            2 * families.of(change.source(), place.source()) + (place.keepsClock() ? 1 : 0)));
+            keptFamilies.unstableSort(null);
+            Integer shared = sharedVertices.get(keptFamilies);
+            graph.addEdge(vertex, shared == null ? addShared(keptFamilies.clone()) : shared, Role.PART.hash());
             return;
         }
         for (Switch.KeptPlace kept : change.kept()) {
@@ -60,6 +64,7 @@ final class KeptPlaceGraph {
         int shared = graph.addVertex(Role.KEPT_FAMILIES.hash());
         kept.intStream()
                 .forEach(family -> graph.addEdge(shared, vertexOf(family / 2), Role.KEPT_PLACE.hash(family % 2)));
+        sharedVertices.put(kept, shared);
         return shared;
     }
 

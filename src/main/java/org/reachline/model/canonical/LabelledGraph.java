@@ -1,5 +1,4 @@
 package org.reachline.model.canonical;
-import org.reachline.platform.memory.JobBudget;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -7,18 +6,31 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.platform.memory.JobBudget;
 
 /** A directed multigraph with coloured vertices and labelled edges, to be put in canonical order. Not thread-safe. */
 public final class LabelledGraph {
-    private long[] colours = new long[64];
+    private long[] colours;
     private int vertexCount;
-    private int[] ends = new int[128];
-    private long[] labels = new long[64];
+    private int[] ends;
+    private long[] labels;
     private int edgeCount;
     private boolean symmetric;
 
+    public LabelledGraph() {
+        this(0);
+    }
+
+    /** Has room for so many vertices, and twice as many edges, before it must copy them. */
+    LabelledGraph(int expectedVertices) {
+        colours = new long[Math.max(64, expectedVertices)];
+        labels = new long[2 * colours.length];
+        ends = new int[2 * labels.length];
+    }
+
     /** Returns the new vertex. Vertices are numbered from 0. */
-    public int addVertex(long colour) { JobBudget.spend(1);
+    public int addVertex(long colour) {
+        JobBudget.spend(1);
         if (vertexCount == colours.length) {
             colours = Arrays.copyOf(colours, 2 * vertexCount);
         }

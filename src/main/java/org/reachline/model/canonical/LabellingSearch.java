@@ -2,10 +2,9 @@ package org.reachline.model.canonical;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ordering.Orders;
 
 /**
  * Finds canonical ranks by individualisation and refinement. Where refinement leaves a cell of several vertices, each
@@ -23,14 +22,17 @@ final class LabellingSearch {
     private final Refiner refiner;
     private final int[] path = new int[MAX_DEPTH];
 
+    /** Those of the cell from which each vertex of the path was taken. */
+    private final Orbits[] orbits = new Orbits[MAX_DEPTH];
+
     /** The traces on the way to the best leaf, or to the branch that is about to give a better one. */
     private final long[] bestTraces = new long[MAX_DEPTH];
 
-    private final List<int[]> automorphisms = new ArrayList<>();
+    private boolean symmetric;
     private @Nullable Leaf best;
     private long steps;
 
-    private record Leaf(Partition partition, long hash, int[] path) {}
+    private record Leaf(int[] order, long hash, int[] path) {}
 
     LabellingSearch(Adjacency graph) {
         this.graph = graph;
@@ -42,11 +44,11 @@ final class LabellingSearch {
             return new int[0];
         }
         search(refiner.refine(colours), 0, 0);
-        return requireNonNull(best).partition().positions();
+        return Orders.positions(requireNonNull(best).order());
     }
 
     boolean hasFoundSymmetry() {
-        return !automorphisms.isEmpty();
+        return symmetric;
     }
 
     /** Returns the depth at which the search goes on. */
@@ -58,28 +60,25 @@ final class LabellingSearch {
             }
             return visitLeaf(partition, depth);
         }
-        Orbits orbits = new Orbits(partition, cell);
-        int merged = 0;
-        for (int position = cell; position < partition.cellEnds()[cell]; position++) {
-            for (; position > cell && merged < automorphisms.size(); merged++) {
-                if (fixesPath(automorphisms.get(merged), depth)) {
-                    orbits.merge(automorphisms.get(merged));
-                }
-            }
-            if (orbits.isFirst(position)) {
-                int resumeDepth = branch(partition, cell, partition.order()[position], depth);
+        int[] members = Arrays.copyOfRange(partition.order(), cell, partition.cellEnds()[cell]);
+        int splits = partition.splits().size();
+        orbits[depth] = new Orbits(members);
+        for (int index = 0; index < members.length; index++) {
+            if (orbits[depth].isFirst(index)) {
+                int resumeDepth = branch(partition, cell, members[index], depth);
                 if (resumeDepth < depth || exhausted()) {
                     return resumeDepth;
                 }
+                partition.undoSplits(splits);
             }
         }
         return depth;
     }
 
     private int branch(Partition partition, int cell, int vertex, int depth) {
-        Partition child = partition.copy();
+
         steps += graph.vertexCount();
-        long trace = refiner.individualise(child, vertex);
+        long trace = refiner.individualise(partition, vertex);
         if (best == null || trace < bestTraces[depth]) {
             best = null;
             bestTraces[depth] = trace;
@@ -87,31 +86,25 @@ final class LabellingSearch {
             return depth;
         }
         path[depth] = vertex;
-        return search(child, cell, depth + 1);
+
+        return search(partition, cell, depth + 1);
     }
 
     private int visitLeaf(Partition partition, int depth) {
         steps += graph.neighbours().length;
-        Leaf leaf = new Leaf(partition, graph.hashUnder(partition.positions()), Arrays.copyOf(path, depth));
-        if (best == null || leaf.hash() < best.hash()) {
-            best = leaf;
-        } else if (leaf.hash() == best.hash()) {
-            int[] bestOrder = best.partition().order();
-            automorphisms.add(Arrays.stream(partition.positions())
-                    .map(rank -> bestOrder[rank])
-                    .toArray());
-            return Arrays.mismatch(leaf.path(), best.path());
+        long hash = graph.hashUnder(partition.positions());
+        if (best == null || hash < best.hash()) {
+            best = new Leaf(partition.order().clone(), hash, Arrays.copyOf(path, depth));
+        } else if (hash == best.hash()) {
+            symmetric = true;
+            int parting = Arrays.mismatch(Arrays.copyOf(path, depth), best.path());
+            // The automorphism between the two leaves moves none of the vertices that their paths share.
+            for (int level = 0; level <= parting && level < depth; level++) {
+                orbits[level].merge(partition, best.order());
+            }
+            return parting;
         }
         return depth;
-    }
-
-    private boolean fixesPath(int[] automorphism, int depth) {
-        for (int level = 0; level < depth; level++) {
-            if (automorphism[path[level]] != path[level]) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private boolean exhausted() {

@@ -3,11 +3,14 @@ package org.reachline.model.canonical;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
@@ -76,12 +79,8 @@ final class NetGraph {
     NetOrder order(int[] ranks) {
         List<Instance> ordered = new ArrayList<>();
         listByRank(configuration.instances(), ranks, ordered);
-        int[] placeOrder = ordered.stream()
-                .flatMapToInt(instance -> byRank(instance.places(), places, ranks))
-                .toArray();
-        int[] transitionOrder = ordered.stream()
-                .flatMapToInt(instance -> byRank(instance.transitions(), transitions, ranks))
-                .toArray();
+        int[] placeOrder = byRank(ordered, Instance::places, places, ranks);
+        int[] transitionOrder = byRank(ordered, Instance::transitions, transitions, ranks);
         checkArgument(
                 placeOrder.length == places.length && transitionOrder.length == transitions.length,
                 "every place and transition must belong to one instance");
@@ -92,10 +91,17 @@ final class NetGraph {
                 Permutation.byRank(invariants, ranks));
     }
 
-    private static IntStream byRank(List<Integer> items, int[] vertices, int[] ranks) {
-        return items.stream()
-                .sorted(Comparator.comparingInt(item -> ranks[vertices[item]]))
-                .mapToInt(item -> item);
+    /** Lists the items of each instance in turn. */
+    private static int[] byRank(
+            List<Instance> owners, Function<Instance, List<Integer>> items, int[] vertices, int[] ranks) {
+        IntArrayList all = new IntArrayList(vertices.length);
+        IntComparator byRank = (one, other) -> Integer.compare(ranks[vertices[one]], ranks[vertices[other]]);
+        for (Instance owner : owners) {
+            int start = all.size();
+            all.addAll(items.apply(owner));
+            IntArrays.quickSort(all.elements(), start, all.size(), byRank);
+        }
+        return all.toIntArray();
     }
 
     private void listByRank(List<Instance> siblings, int[] ranks, List<Instance> ordered) {

@@ -1,5 +1,6 @@
 package org.reachline.model.canonical;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -10,18 +11,27 @@ import java.util.stream.IntStream;
  * @param positions the position of each vertex
  * @param cells the cell of each vertex
  * @param cellEnds for each cell, the position after its last vertex
+ * @param splits each cell that was split and its end before that, oldest first
  */
-record Partition(int[] order, int[] positions, int[] cells, int[] cellEnds) {
+record Partition(int[] order, int[] positions, int[] cells, int[] cellEnds, IntArrayList splits) {
     /** Returns the partition with all vertices in one cell. */
     static Partition unit(int vertexCount) {
         int[] order = IntStream.range(0, vertexCount).toArray();
         int[] cellEnds = new int[vertexCount];
         Arrays.fill(cellEnds, vertexCount);
-        return new Partition(order, order.clone(), new int[vertexCount], cellEnds);
+        return new Partition(order, order.clone(), new int[vertexCount], cellEnds, new IntArrayList(2 * vertexCount));
     }
 
-    Partition copy() {
-        return new Partition(order.clone(), positions.clone(), cells.clone(), cellEnds.clone());
+    /** Joins cells again until {@link #splits} has an earlier size. The vertices of a cell may then stand in another order. */
+    void undoSplits(int size) {
+        while (splits.size() > size) {
+            int end = splits.popInt();
+            int cell = splits.popInt();
+            for (int position = cellEnds[cell]; position < end; position++) {
+                cells[order[position]] = cell;
+            }
+            cellEnds[cell] = end;
+        }
     }
 
     /** Returns the first cell of several vertices, looking from the cell {@code from} on, or -1 if there is none. */

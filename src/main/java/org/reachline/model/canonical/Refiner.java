@@ -132,6 +132,10 @@ final class Refiner {
             partition.cells()[partition.order()[position]] = piece;
         }
         partition.cellEnds()[piece] = end;
+        if (piece != cell) {
+            partition.splits().push(cell);
+            partition.splits().push(end);
+        }
         addPieces(partition, cell, end);
     }
 

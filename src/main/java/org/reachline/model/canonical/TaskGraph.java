@@ -1,4 +1,5 @@
 package org.reachline.model.canonical;
+import org.reachline.model.Model;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,13 +9,18 @@ import org.reachline.model.task.Task;
 
 /** Orders a task by turning all of it into one graph and labelling that. */
 final class TaskGraph {
-    private final LabelledGraph graph = new LabelledGraph();
+    private final LabelledGraph graph;
     private final List<NetGraph> nets = new ArrayList<>();
 
-    private TaskGraph() {}
+    private TaskGraph(Model model) {
+        int nodes = model.configurations().stream()
+                .mapToInt(net -> net.places().size() + net.transitions().size())
+                .sum();
+        graph = new LabelledGraph(nodes + nodes / 2 + 2 * model.switches().size());
+    }
 
     static TaskOrder order(Task task) {
-        return new TaskGraph().label(task);
+        return new TaskGraph(task.model()).label(task);
     }
 
     private TaskOrder label(Task task) {

@@ -1,5 +1,4 @@
 package org.reachline.model.canonical;
-import org.reachline.platform.memory.JobBudget;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -20,12 +19,14 @@ import org.reachline.model.Switch;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Task;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.NumberReader;
 
 /** Reads what {@link TaskWriter} wrote, and gives everything a {@link Placeholder} as its name. */
 final class TaskReader {
     private final NumberReader in;
     private final Map<Switch.KeptPlace, Switch.KeptPlace> keptPlaces = new HashMap<>();
+    private final Map<List<Switch.KeptPlace>, List<Switch.KeptPlace>> keptLists = new HashMap<>();
 
     private int configuration = -1;
     private int switches;
@@ -79,7 +80,8 @@ final class TaskReader {
                 Location.NONE);
     }
 
-    private Transition readTransition() { JobBudget.spend(1);
+    private Transition readTransition() {
+        JobBudget.spend(1);
         return new Transition(
                 Placeholder.TRANSITION.of(configuration, transitions++),
                 in.readList(() -> new Transition.Take(in.readInt(), in.readInt(), in.readLong(), readLatest())),
@@ -98,7 +100,8 @@ final class TaskReader {
                 : new Transition.Test(start == 1 ? Transition.Test.NO_PLACE : start - 2, in.readInt(), in.readFlag());
     }
 
-    private Instance readInstance() { JobBudget.spend(1);
+    private Instance readInstance() {
+        JobBudget.spend(1);
         String name = Placeholder.INSTANCE.of(configuration, instances++);
         List<Integer> ownPlaces = range(ownedPlaces, in.readInt());
         List<Integer> ownTransitions = range(ownedTransitions, in.readInt());
@@ -107,13 +110,14 @@ final class TaskReader {
         return new Instance(name, name, ownPlaces, ownTransitions, in.readList(this::readInstance), Location.NONE);
     }
 
-    private Switch readSwitch() { JobBudget.spend(1);
+    private Switch readSwitch() {
+        JobBudget.spend(1);
         return new Switch(
                 Placeholder.SWITCH.of(0, switches++),
                 in.readInt(),
                 readIndexOr(Switch.OUTSIDE),
                 readFormula(in),
-                in.readList(this::readKeptPlace),
+                keptLists.computeIfAbsent(in.readList(this::readKeptPlace), first -> first),
                 false,
                 in.readFlag(),
                 in.readFlag(),
@@ -126,7 +130,8 @@ final class TaskReader {
                 new Switch.KeptPlace(in.readInt(), in.readInt(), in.readFlag()), first -> first);
     }
 
-    static Formula readFormula(NumberReader in) { JobBudget.spend(1);
+    static Formula readFormula(NumberReader in) {
+        JobBudget.spend(1);
         int kind = in.readInt();
         return switch (kind) {
             case TaskWriter.NOT -> new Formula.Not(readFormula(in));

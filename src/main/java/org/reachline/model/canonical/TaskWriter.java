@@ -51,7 +51,12 @@ final class TaskWriter {
             writeConfiguration(model.configurations().get(index), order.nets().get(index), out);
         }
         out.write(model.switches().size());
-        order.switches().reorder(model.switches()).forEach(change -> writeSwitch(change, order, out));
+        long[] scratch = new long
+                [model.switches().stream()
+                        .mapToInt(change -> change.kept().size())
+                        .max()
+                        .orElse(0)];
+        order.switches().reorder(model.switches()).forEach(change -> writeSwitch(change, order, scratch, out));
         return out.toBytes();
     }
 
@@ -116,7 +121,7 @@ final class TaskWriter {
         }
     }
 
-    private static void writeSwitch(Switch change, TaskOrder order, NumberWriter out) {
+    private static void writeSwitch(Switch change, TaskOrder order, long[] scratch, NumberWriter out) {
         Permutation sourcePlaces = order.nets().get(change.source()).places();
         out.write(order.configurations().canonical(change.source()))
                 .write(
@@ -124,12 +129,33 @@ final class TaskWriter {
                                 ? 0
                                 : order.configurations().canonical(change.target()) + 1);
         writeFormula(change.guard(), sourcePlaces, out);
-        out.writeUnordered(
-                change.kept(),
-                (kept, part) -> part.write(sourcePlaces.canonical(kept.source()))
-                        .write(order.nets().get(change.target()).places().canonical(kept.target()))
-                        .write(kept.keepsClock()));
+        out.write(change.kept().size());
+        if (!change.kept().isEmpty()) {
+            writeKept(
+                    change.kept(),
+                    sourcePlaces,
+                    order.nets().get(change.target()).places(),
+                    scratch,
+                    out);
+        }
         out.write(change.urgent()).write(change.deadEnd());
+    }
+
+    /** Sorts them as numbers, since a task may keep millions. */
+    private static void writeKept(
+            List<Switch.KeptPlace> kept, Permutation sources, Permutation targets, long[] scratch, NumberWriter out) {
+        int count = 0;
+        for (Switch.KeptPlace place : kept) {
+            scratch[count++] = (long) sources.canonical(place.source()) << Integer.SIZE
+                    | (long) targets.canonical(place.target()) << 1
+                    | (place.keepsClock() ? 1 : 0);
+        }
+        Arrays.sort(scratch, 0, count);
+        for (int index = 0; index < count; index++) {
+            out.write(scratch[index] >>> Integer.SIZE)
+                    .write((int) scratch[index] >>> 1)
+                    .write(scratch[index] & 1);
+        }
     }
 
     static void writeFormula(Formula formula, Permutation places, NumberWriter out) {

@@ -1,9 +1,9 @@
 package org.reachline.platform.memory;
 
+import com.google.common.base.Suppliers;
 import java.lang.ref.WeakReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 
 /** Tells whether the heap is full of what is still in use. Between two collections, to ask costs next to nothing. Thread-safe. */
 final class FullHeap implements BooleanSupplier {

@@ -1,10 +1,10 @@
 package org.reachline.platform.memory;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import org.reachline.platform.concurrent.Interruption;
 
 /**
@@ -49,9 +49,14 @@ public final class JobBudget {
     }
 
     /** Like {@link #call}, for work without a result. */
-public void run(Runnable work) { var _ = call(() -> { work.run(); return true; }); }
+    public void run(Runnable work) {
+        var _ = call(() -> {
+            work.run();
+            return true;
+        });
+    }
 
-private boolean giveWayIfFull() {
+    private boolean giveWayIfFull() {
         if (spent.get() >= LEAST_BLAMED && heapIsFull.getAsBoolean() && hasSpentMost()) {
             throw new OutOfMemoryError("Java heap space");
         }

@@ -2,7 +2,6 @@ package org.reachline.platform.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -77,6 +76,6 @@ public final class NumberReader {
         for (int left = readInt(); left > 0; left--) {
             items.add(readItem.get());
         }
-        return Collections.unmodifiableList(items);
+        return List.copyOf(items);
     }
 }

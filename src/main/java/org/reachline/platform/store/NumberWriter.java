@@ -80,6 +80,13 @@ public final class NumberWriter {
 
     /** Writes how many parts there are, and then each, in an order that depends only on their contents. */
     public <T> NumberWriter writeUnordered(Collection<T> parts, BiConsumer<T, NumberWriter> writePart) {
+        if (parts.size() < 2) {
+            write(parts.size());
+            for (T part : parts) {
+                writePart.accept(part, this);
+            }
+            return this;
+        }
         List<byte[]> written = new ArrayList<>(parts.size());
         NumberWriter writer = new NumberWriter();
         for (T part : parts) {

@@ -32,7 +32,6 @@ import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** No task here is ever answered. */

@@ -3,6 +3,7 @@ package org.reachline.model.canonical;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
 import org.reachline.testing.Allocations;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** The heap that it takes to have many modes which all switch to each other with {@code keep all}. No memory is charged for it. */
@@ -30,13 +30,29 @@ class KeptPlacesTest {
     }
 
     @Test
+    void allWhoDecodeATaskShareOneCopy() {
+        byte[] bytes = CanonicalTask.of(modes(3)).bytes();
+
+        assertThat(CanonicalTask.decode(bytes)).isSameAs(CanonicalTask.decode(bytes.clone()));
+    }
+
+    @Test
+    void switchesThatKeepTheSamePlacesShareThem() {
+        Task task = modes(3);
+
+        assertThat(List.of(task, CanonicalTask.decode(CanonicalTask.of(task).bytes())))
+                .allSatisfy(
+                        each -> assertThat(each.model().switches().getFirst().kept())
+                                .isSameAs(each.model().switches().getLast().kept()));
+    }
+
+    @Test
     void theCanonicalFormHasNoVertexForEachKeptPlace() {
         // With such vertices it is 2,800 bytes.
         assertAllocatesForEachKeptPlaceLessThan(1_400);
     }
 
     @Test
-    @KnownIssue(because = "to order equal instances takes heap for each kept place", failsWith = "bytes allocated")
     void theCanonicalFormTakesLittleMoreHeapThanTheTask() {
         assertAllocatesForEachKeptPlaceLessThan(100);
     }
@@ -47,6 +63,7 @@ class KeptPlacesTest {
                 .mapToLong(change -> change.kept().size())
                 .sum();
         byte[] bytes = CanonicalTask.of(task).bytes();
+        assertThat(bytes).isEqualTo(CanonicalTask.of(task).bytes());
 
         assertThat(Allocations.of(
                         () -> assertThat(CanonicalTask.of(task).bytes()).isEqualTo(bytes)))

@@ -9,12 +9,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Property;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.text.PropertyResolver;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** A formula file or a query means what it says of a net, or is refused. */
@@ -64,9 +64,6 @@ class PnmlQuestionsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a property is read whole, under the limit of one node",
-            failsWith = "past the limit of 1,048,576 characters of labels")
     void aFormulaMayListMoreTransitionsThanANodeHasRoomForInLabels() {
         int count = 100_000;
         String ids = "<transition>t</transition>\n".repeat(count);
@@ -80,6 +77,18 @@ class PnmlQuestionsTest {
 
         assertThatThrownBy(() -> read(file("<true/>").replace("<b>note</b>", parts)))
                 .hasMessageContaining("past the limit of 1,048,576 characters");
+    }
+
+    @Test
+    void aFormulaMayHaveMoreOperatorsThanANodeHasRoomForInLabels() {
+        String operands = "<negation><deadlock/></negation>".repeat(100_000);
+
+        assertThat(((Claim.Holds) read(file("<conjunction>" + operands + "</conjunction>"))
+                                .getFirst()
+                                .claim())
+                        .formula()
+                        .parts())
+                .hasSize(200_001);
     }
 
     private static Property query(String id) {

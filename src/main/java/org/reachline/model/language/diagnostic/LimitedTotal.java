@@ -1,7 +1,7 @@
 package org.reachline.model.language.diagnostic;
-import org.reachline.platform.memory.JobBudget;
 
 import org.reachline.model.Location;
+import org.reachline.platform.memory.JobBudget;
 
 /** A running total that is held to a limit. Elements are also charged to the {@link JobBudget}. Not thread-safe. */
 public final class LimitedTotal {
@@ -15,6 +15,7 @@ public final class LimitedTotal {
     /** Throws {@link ModelException} if the total passes the limit. */
     public void spend(long amount, Location location) {
         spent += amount;
-        limit.check(spent, location); JobBudget.spend(limit == Limit.ELEMENTS ? amount : 0);
+        limit.check(spent, location);
+        JobBudget.spend(limit == Limit.ELEMENTS ? amount : 0);
     }
 }

@@ -8,10 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -25,18 +24,20 @@ import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.text.PropertyResolver;
 
-/** Reads the Model Checking Contest's formulas on reachability, CTL and upper bounds, for a place/transition net. */
+/** Reads the Model Checking Contest's formulas on reachability, CTL and upper bounds, for a place/transition net. A formula may be very long, so its XML is never held. */
 public final class FormulaReader {
-    private static final Set<String> WITH_TEXT = Set.of("place", "transition", "integer-constant", "strength");
-    private static final Set<String> CONSTANTS = Set.of("true", "false", "deadlock");
-    private static final Set<String> LISTS =
-            Set.of("conjunction", "disjunction", "is-fireable", "tokens-count", "place-bound");
-
     private final Map<String, Integer> places = new HashMap<>();
     private final Map<String, Transition> transitions;
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
-    private FormulaReader(Configuration net) {
+    private final Map<String, Formula> enablings = new HashMap<>();
+    private final XmlCursor xml;
+
+    private final OperandCursor operands;
+
+    private FormulaReader(Configuration net, XmlCursor xml) {
+        this.xml = xml;
+        operands = new OperandCursor(xml);
         net.places().forEach(place -> places.put(place.name(), places.size()));
         transitions = Maps.uniqueIndex(net.transitions(), Transition::name);
     }
@@ -44,10 +45,10 @@ public final class FormulaReader {
     /** Throws {@link ModelException} for anything else. The caller limits the length of the content. */
     public static List<Property> read(String file, InputStream content, Model model) {
         return XmlCursor.read(
-                file, content, new FormulaReader(model.configurations().getFirst())::document);
+                file, content, xml -> new FormulaReader(model.configurations().getFirst(), xml).document());
     }
 
-    private List<Property> document(XmlCursor xml) throws XMLStreamException {
+    private List<Property> document() throws XMLStreamException {
         xml.nextChild();
         Element root = xml.start();
         if (!root.name().equals("property-set")) {
@@ -56,14 +57,10 @@ public final class FormulaReader {
         }
         Map<String, Property> properties = new LinkedHashMap<>();
         while (xml.nextChild()) {
-            Element element = xml.readWhole();
-            Name id = name(only(element, "id"));
-            requireNothingIgnored(only(element, "formula"));
-            Element formula = only(only(element, "formula"));
-            Property first = properties.putIfAbsent(
-                    id.text(), PropertyResolver.ownProperty(id, claim(formula), spelling(formula)));
+            Property property = property(xml.start());
+            Property first = properties.putIfAbsent(property.name(), property);
             if (first != null) {
-                throw id.repeats(new Name(first.name(), first.location()));
+                throw new Name(property.name(), property.location()).repeats(new Name(first.name(), first.location()));
             }
         }
         // Reading on to the end finds a second document, and makes gzip verify its checksum.
@@ -74,66 +71,56 @@ public final class FormulaReader {
         return List.copyOf(properties.values());
     }
 
-    /** Refuses a formula with text, attributes or operands that its operators would not look at, or without operands. */
-    private static void requireNothingIgnored(Element element) {
-        String tag = "<" + element.name() + ">";
-        if (element.attributes().keySet().stream().anyMatch(name -> !name.startsWith("xml"))) {
-            throw element.error(tag + " has an attribute, which is not supported in a formula");
-        }
-        if (!WITH_TEXT.contains(element.name()) && !element.text().isBlank()) {
-            throw element.error(tag + " has bare text; a name belongs in <place> or <transition>");
-        }
-        if (WITH_TEXT.contains(element.name()) || CONSTANTS.contains(element.name())) {
-            if (!element.children().isEmpty()) {
-                throw element.error(tag + " takes no operand");
-            }
-        } else if (element.children().isEmpty() && LISTS.contains(element.name())) {
-            throw element.error(tag + " needs at least one operand");
-        }
-        element.children().forEach(FormulaReader::requireNothingIgnored);
-    }
-
-    private Claim claim(Element formula) {
-        return formula.name().equals("place-bound")
-                ? new Claim.Bound(List.of(tokens(formula)))
-                : new Claim.Holds(formula(formula));
-    }
-
-    private StateFormula formula(Element element) {
-        budget.spend(1, element.location());
-        return switch (element.name()) {
-            case "true" -> marking(Formula.always());
-            case "false" -> marking(new Formula.Not(Formula.always()));
-            case "deadlock" -> new StateFormula.Deadlock();
-            case "negation" -> StateFormula.not(formula(only(element)));
-            case "conjunction" ->
-                StateFormula.and(element.children().stream().map(this::formula).toList());
-            case "disjunction" ->
-                StateFormula.or(element.children().stream().map(this::formula).toList());
-            case "exists-path" -> quantified(true, only(element));
-            case "all-paths" -> quantified(false, only(element));
-            case "is-fireable" ->
-                marking(new Formula.Or(
-                        element.children().stream().map(this::enabled).toList()));
-            case "integer-le" -> {
-                if (element.children().size() != 2) {
-                    throw element.error("<integer-le> needs two operands");
+    private Property property(Element start) throws XMLStreamException {
+        Name id = null;
+        Claim claim = null;
+        while (xml.nextChild()) {
+            switch (xml.name()) {
+                case "id" -> id = first(id, start, _ -> name(xml.readWhole()));
+                case "formula" -> claim = first(claim, start, _ -> operands.only(operands.enter(), this::claim));
+                default -> {
+                    var _ = xml.readWhole();
                 }
-                yield marking(new Formula.Comparison(
-                        sum(element.children().getFirst()),
-                        Formula.Relation.AT_MOST,
-                        sum(element.children().getLast())));
             }
-            default -> throw unsupported(element);
+        }
+        return PropertyResolver.ownProperty(
+                given(id, start, "id"), given(claim, start, "formula"), operands.takeSpelling());
+    }
+
+    private Claim claim(Element start) throws XMLStreamException {
+        return start.name().equals("place-bound")
+                ? new Claim.Bound(List.of(tokens(start)))
+                : new Claim.Holds(formula(start));
+    }
+
+    private StateFormula formula(Element start) throws XMLStreamException {
+        budget.spend(1, start.location());
+        return switch (start.name()) {
+            case "true" -> constant(start, marking(Formula.always()));
+            case "false" -> constant(start, marking(new Formula.Not(Formula.always())));
+            case "deadlock" -> constant(start, new StateFormula.Deadlock());
+            case "negation" -> StateFormula.not(operands.only(start, this::formula));
+            case "conjunction" -> StateFormula.and(operands.some(start, this::formula));
+            case "disjunction" -> StateFormula.or(operands.some(start, this::formula));
+            case "exists-path" -> operands.only(start, path -> quantified(true, path));
+            case "all-paths" -> operands.only(start, path -> quantified(false, path));
+            case "is-fireable" -> marking(new Formula.Or(operands.some(start, this::enabled)));
+            case "integer-le" -> {
+                List<Formula.Sum> sides = operands.between(start, 2, 2, "needs two operands", this::sum);
+                yield marking(new Formula.Comparison(sides.getFirst(), Formula.Relation.AT_MOST, sides.getLast()));
+            }
+            default -> throw unsupported(start);
         };
     }
 
-    private StateFormula quantified(boolean exists, Element path) {
+    private StateFormula constant(Element start, StateFormula meaning) throws XMLStreamException {
+        var _ = operands.between(start, 0, 0, "takes no operand", this::formula);
+        return meaning;
+    }
+
+    private StateFormula quantified(boolean exists, Element path) throws XMLStreamException {
         if (path.name().equals("until")) {
-            path.children().forEach(FormulaReader::requirePartOfStrongUntil);
-            StateFormula through = formula(only(only(path, "before")));
-            StateFormula goal = formula(only(only(path, "reach")));
-            return exists ? new StateFormula.ExistsUntil(through, goal) : new StateFormula.AllUntil(through, goal);
+            return until(exists, path);
         }
         UnaryOperator<StateFormula> operator = switch (path.name()) {
             case "next" -> exists ? StateFormula.ExistsNext::new : StateFormula::allNext;
@@ -141,53 +128,65 @@ public final class FormulaReader {
             case "globally" -> exists ? StateFormula::existsGlobally : StateFormula::allGlobally;
             default -> throw unsupported(path);
         };
-        return operator.apply(formula(only(path)));
+        return operator.apply(operands.only(path, this::formula));
     }
 
-    private static void requirePartOfStrongUntil(Element part) {
-        if (part.name().equals("strength")) {
-            if (!part.text().strip().equals("strong")) {
-                throw part.error("only a strong <until> is supported; write a weak one with <globally> or <negation>");
+    private StateFormula until(boolean exists, Element start) throws XMLStreamException {
+        StateFormula before = null;
+        StateFormula reach = null;
+        while (operands.next(start)) {
+            switch (xml.name()) {
+                case "before" -> before = first(before, start, _ -> operands.only(operands.enter(), this::formula));
+                case "reach" -> reach = first(reach, start, _ -> operands.only(operands.enter(), this::formula));
+                case "strength" -> requireStrong(operands.withText(operands.enter()));
+                default -> throw unsupported(operands.enter());
             }
-        } else if (!part.name().equals("before") && !part.name().equals("reach")) {
-            throw unsupported(part);
+        }
+        StateFormula through = given(before, start, "before");
+        StateFormula goal = given(reach, start, "reach");
+        return exists ? new StateFormula.ExistsUntil(through, goal) : new StateFormula.AllUntil(through, goal);
+    }
+
+    private static void requireStrong(Element strength) {
+        if (!strength.text().strip().equals("strong")) {
+            throw strength.error("only a strong <until> is supported; write a weak one with <globally> or <negation>");
         }
     }
 
-    private Formula enabled(Element element) {
-        Transition transition = named(element, "transition", transitions);
-        budget.spend(1 + transition.takes().size() + transition.guard().size(), element.location());
-        return transition.enabling();
+    private Formula enabled(Element start) throws XMLStreamException {
+        Transition transition = named(start, "transition", transitions);
+        budget.spend(1 + transition.takes().size() + transition.guard().size(), start.location());
+        return enablings.computeIfAbsent(transition.name(), _ -> transition.enabling());
     }
 
-    private Formula.Sum sum(Element element) {
-        return switch (element.name()) {
-            case "tokens-count" -> tokens(element);
+    private Formula.Sum sum(Element start) throws XMLStreamException {
+        return switch (start.name()) {
+            case "tokens-count" -> tokens(start);
             case "integer-constant" -> {
-                Integer value = Ints.tryParse(element.text().strip());
+                Integer value = Ints.tryParse(operands.withText(start).text().strip());
                 if (value == null || value < 0) {
-                    throw element.error("<integer-constant> needs a whole number from 0 to " + Integer.MAX_VALUE);
+                    throw start.error("<integer-constant> needs a whole number from 0 to " + Integer.MAX_VALUE);
                 }
                 yield new Formula.Sum(List.of(), value);
             }
-            default -> throw unsupported(element);
+            default -> throw unsupported(start);
         };
     }
 
-    private Formula.Sum tokens(Element element) {
-        budget.spend(element.children().size(), element.location());
-        return new Formula.Sum(
-                element.children().stream()
-                        .map(place -> named(place, "place", places))
-                        .toList(),
-                0);
+    private Formula.Sum tokens(Element start) throws XMLStreamException {
+        return new Formula.Sum(operands.some(start, this::place), 0);
     }
 
-    private static <T> T named(Element element, String kind, Map<String, T> known) {
+    private Integer place(Element start) throws XMLStreamException {
+        budget.spend(1, start.location());
+        return named(start, "place", places);
+    }
+
+    private <T> T named(Element element, String kind, Map<String, T> known) throws XMLStreamException {
         if (!element.name().equals(kind)) {
             throw unsupported(element);
         }
-        Name name = name(element);
+        Name name = name(operands.withText(element));
         return Optional.ofNullable(known.get(name.text())).orElseThrow(() -> name.unknown(kind, known.keySet()));
     }
 
@@ -204,29 +203,27 @@ public final class FormulaReader {
         return new StateFormula.Marking(List.of(formula));
     }
 
-    private static Element only(Element parent) {
-        if (parent.children().size() != 1) {
-            throw parent.error("<" + parent.name() + "> needs exactly one operand");
+    /** Reads the element just entered, unless one of its name came before. */
+    private <T> T first(@Nullable T earlier, Element parent, OperandCursor.Part<T> part) throws XMLStreamException {
+        if (earlier != null) {
+            throw needsOne(parent, xml.name());
         }
-        return parent.children().getFirst();
+        return part.read(xml.start());
     }
 
-    private static Element only(Element parent, String name) {
-        if (parent.children(name).size() != 1) {
-            throw parent.error("<" + parent.name() + "> needs exactly one <" + name + ">");
+    private static <T> T given(@Nullable T part, Element parent, String name) {
+        if (part == null) {
+            throw needsOne(parent, name);
         }
-        return parent.children(name).getFirst();
+        return part;
+    }
+
+    private static ModelException needsOne(Element parent, String name) {
+        return parent.error("<" + parent.name() + "> needs exactly one <" + name + ">");
     }
 
     private static ModelException unsupported(Element element) {
         return element.error("<" + element.name()
                 + "> is not supported here; formulas may be about reachability, CTL or upper bounds, but not LTL");
-    }
-
-    private static String spelling(Element formula) {
-        return formula.children().stream()
-                .map(FormulaReader::spelling)
-                .collect(Collectors.joining(
-                        ", ", formula.name() + "(" + formula.text().strip(), ")"));
     }
 }

@@ -1,5 +1,4 @@
 package org.reachline.model.language.pnml;
-import org.reachline.platform.concurrent.Interruption;
 
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
@@ -22,6 +21,7 @@ import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe.
@@ -95,7 +95,12 @@ final class XmlCursor {
 
     /** Moves into the next child of the open element. If there is none, closes that element and returns false. */
     boolean nextChild() throws XMLStreamException {
-        return nextChild(null, new LimitedTotal(Limit.XML_NODE));
+        return nextChild(null);
+    }
+
+    /** Does the same, and adds the text on the way to some other. */
+    boolean nextChild(@Nullable StringBuilder text) throws XMLStreamException {
+        return nextChild(text, new LimitedTotal(Limit.XML_NODE));
     }
 
     private boolean nextChild(@Nullable StringBuilder text, LimitedTotal size) throws XMLStreamException {
@@ -120,7 +125,8 @@ final class XmlCursor {
     }
 
     private int next() throws XMLStreamException {
-        Interruption.poll(); int event = reader.next();
+        Interruption.poll();
+        int event = reader.next();
         if (watcher != null) {
             switch (event) {
                 case XMLStreamConstants.START_ELEMENT -> watcher.enter(start());

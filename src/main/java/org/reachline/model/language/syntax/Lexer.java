@@ -1,5 +1,4 @@
 package org.reachline.model.language.syntax;
-import org.reachline.platform.memory.JobBudget;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
@@ -11,6 +10,7 @@ import java.util.function.IntPredicate;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.memory.JobBudget;
 
 /** Splits a UTF-8 file into tokens. Lines end in any of Unicode's line breaks, and columns count characters. Not thread-safe. */
 final class Lexer {
@@ -47,7 +47,8 @@ final class Lexer {
         }
     }
 
-    SourceToken next() { JobBudget.spend(1);
+    SourceToken next() {
+        JobBudget.spend(1);
         skipSpace();
         while (peek() == '#') {
             skipWhile(character -> !isLineBreak(character));

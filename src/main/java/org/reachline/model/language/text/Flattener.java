@@ -1,5 +1,4 @@
 package org.reachline.model.language.text;
-import org.reachline.platform.memory.JobBudget;
 
 import static com.google.common.collect.Lists.transform;
 
@@ -16,6 +15,7 @@ import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Reference;
+import org.reachline.platform.memory.JobBudget;
 
 /** Turns the tree of one checked configuration into a flat net. Use once. */
 final class Flattener {
@@ -37,7 +37,8 @@ final class Flattener {
                 root.name.text(), places, transitions, invariants, instances(root), root.name.location());
     }
 
-    private void add(InstanceScope scope) { JobBudget.spend(1);
+    private void add(InstanceScope scope) {
+        JobBudget.spend(1);
         for (Member.Place place : scope.block.places.values()) {
             places.add(new Place(scope.prefix + place.name().text(), scope.value(place.tokens())));
         }

@@ -2,6 +2,7 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,7 +86,7 @@ public final class ModelBuilder {
             wirings.add(signals);
             nets.add(new Flattener(root, signals).flatten());
         }
-        Switches flattener = new Switches(modules, roots, wirings, budget);
+        Switches flattener = new Switches(modules, roots, wirings, budget, Interners.newStrongInterner());
         List<Switch> changes = new ArrayList<>();
         for (Declaration.Switch declared : switches.values()) {
             changes.add(flattener.flatten(declared));

@@ -32,7 +32,6 @@ import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Reference;
 import org.reachline.model.language.text.ConfigurationNames.Kind;
-import org.reachline.platform.concurrent.Interruption;
 
 /**
  * Resolves the names in queries and in the properties of the top level, in every configuration of a flat model. A name must fit
@@ -101,7 +100,7 @@ public final class PropertyResolver implements PropertyNames {
 
     @Override
     public StateFormula live(Reference path) {
-        
+
         return StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.Interner;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ record Switches(
         Namespace<MemberBlock> modules,
         Namespace<InstanceScope> configurations,
         List<Signals> signals,
-        LimitedTotal budget) {
+        LimitedTotal budget,
+        Interner<List<Switch.KeptPlace>> keptLists) {
     Switch flatten(Declaration.Switch declared) {
         InstanceScope source = configurations.get(declared.source());
         InstanceScope target = configurations.get(declared.target());
@@ -40,7 +42,7 @@ record Switches(
                 configurations.indexOf(declared.target()),
                 new Formulas(source, signals.get(configurations.indexOf(declared.source()))::output)
                         .flatten(declared.guard()),
-                places,
+                keptLists.intern(List.copyOf(places)),
                 declared.keepsAll(),
                 declared.urgent(),
                 false,

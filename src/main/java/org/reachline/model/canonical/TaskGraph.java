@@ -1,9 +1,9 @@
 package org.reachline.model.canonical;
-import org.reachline.model.Model;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.model.Configuration;
+import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
 

@@ -14,6 +14,8 @@ import org.reachline.explore.shard.MemoryShards;
  * <p>Nothing takes effect before the turn is committed. So a turn that runs out of memory can simply be closed.
  */
 final class SliceTurn implements AutoCloseable {
+    private static final int MOST_REMEMBERED = 16;
+
     final Slice slice;
     final MemoryShards tables;
     private final boolean counting;
@@ -23,6 +25,7 @@ final class SliceTurn implements AutoCloseable {
     private final List<Slices.Addressed> sent = new ArrayList<>();
     private final List<BatchStore.Stored> logged = new ArrayList<>();
     private final List<BatchStore.Stored> saved = new ArrayList<>();
+    private List<Slices.Addressed> lastSent = List.of();
     private int loaded;
     private int absorbed;
     private int sorted;
@@ -47,9 +50,9 @@ final class SliceTurn implements AutoCloseable {
         return absorbed + sorted + expansions > 0 && !ending;
     }
 
-    /** Returns how many portions of work it has expanded. */
-    int expansions() {
-        return expansions;
+    /** Returns the last few batches that it sent. It has just committed. */
+    List<Slices.Addressed> lastSent() {
+        return lastSent;
     }
 
     /** Returns how many of the unsorted batches it has begun to take in. */
@@ -110,6 +113,7 @@ final class SliceTurn implements AutoCloseable {
         slice.memoryBytes = tables.memoryBytes();
         slice.pendingMarkings = tables.pendingMarkings();
         sent.forEach(slices::deliver);
+        lastSent = sent.reversed().stream().limit(MOST_REMEMBERED).toList();
         List.of(taken, logged, saved, sent).forEach(List::clear);
     }
 

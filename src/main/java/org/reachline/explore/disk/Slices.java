@@ -71,6 +71,11 @@ final class Slices {
         tables.assign(map, -1);
     }
 
+    /** Deals the slices and the other owners to the sides 0 and 1, so that a slice and a receiver of its batches are apart. */
+    SliceTree sides(Slice sender, int receiver) {
+        return tree.renumber(owner -> (owner == groupSize + sender.index ? receiver + 1 : owner) % 2);
+    }
+
     void deliver(Addressed sent) {
         if (sent.owner() < groupSize) {
             outgoing.add(sent);
@@ -95,7 +100,7 @@ final class Slices {
     StoredSlices counted(Shards shards, BatchStore store, SpillBudget budget) {
         long allBytes = memoryBytes();
         List<StoredSlices.Content> contents = slices.stream()
-                .map(slice -> new StoredSlices.Content(slice.saved, budget.piecesToJudge(slice.memoryBytes, allBytes)))
+                .map(slice -> new StoredSlices.Content(slice.saved, budget.piecesToJudge(Arrays.stream(slice.states).sum(), slice.memoryBytes, allBytes)))
                 .toList();
         return new StoredSlices(shards, contents, store, map, tree, groupSize, self, budget.memoryBytes());
     }

@@ -1,5 +1,8 @@
 package org.reachline.explore.disk;
 
+import java.util.List;
+import org.reachline.explore.shard.ShardMap;
+import java.util.function.BooleanSupplier;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -37,8 +40,10 @@ final class Swapper implements AutoCloseable {
     private final BatchStore store;
     private final Slices slices;
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
+    private final LeanTurns leanTurns = new LeanTurns();
     private BitCensus census = BitCensus.empty(0);
     private @Nullable SliceTurn turn;
+    private @Nullable RunAhead ahead;
     private SliceTree parts = UNDIVIDED;
 
     /** Whether its states come from parts, so that the tables must seek the goals as they count. */
@@ -59,6 +64,10 @@ final class Swapper implements AutoCloseable {
 
     Optional<SliceTurn> turn() {
         return Optional.ofNullable(turn);
+    }
+
+    Optional<RunAhead> runAhead() {
+        return Optional.ofNullable(ahead);
     }
 
     /** Returns the latest census of a slice. It is empty before the first turn. */
@@ -96,6 +105,10 @@ final class Swapper implements AutoCloseable {
     boolean advance(boolean expanding) {
         if (turn != null) {
             continueTurn(turn, expanding);
+            return true;
+        }
+        if (ahead != null) {
+            continueAhead(ahead, expanding);
             return true;
         }
         Optional<Slice> next = slices.next(expanding);
@@ -168,18 +181,48 @@ final class Swapper implements AutoCloseable {
         if (slices.unsorted.isEmpty()) {
             mostSorted = Integer.MAX_VALUE;
         }
-        if (expanding) {
-            long newStates = LongStream.of(current.slice.states).sum() - statesBefore;
-            budget.payForTurn(
-                    current.slice.memoryBytes,
-                    current.expansions(),
-                    newStates,
-                    () -> current.tables.sampleBits(false).markings().stream().map(current.tables::unpack));
+        long newStates = LongStream.of(current.slice.states).sum() - statesBefore;
+        if (newStates > 0) {
+            budget.forgiveRetries();
+        }
+        if (expanding && !current.lastSent().isEmpty() && leanTurns.callForRunAfter(statesBefore, newStates)) {
+            SliceTree sides = slices.sides(current.slice, current.lastSent().getFirst().owner());
+            List<byte[]> starts = current.lastSent().stream().map(sent -> store.read(sent.batch())).toList();
+            ahead = new RunAhead(starts, sides, newTables);
         }
         endTurn();
         // Some unbounded models compress so well that they would take days to fill their files.
         budget.requireRoomForTables(slices.memoryBytes());
         split(current.slice);
+    }
+
+    private void continueAhead(RunAhead current, boolean expanding) {
+        if (expanding && fitsAnd(() -> current.advance(budget.memoryBytes() / 2))) {
+            leanTurns.ranThrough(current.states());
+            return;
+        }
+        endRunAhead();
+        var _ = fitsAnd(() -> {
+            addUnsorted(tables -> current.crossings().forEach(tables::absorb));
+            return true;
+        });
+    }
+
+    /** Returns what some optional work returns, or false if it runs out of memory. */
+    private static boolean fitsAnd(BooleanSupplier work) {
+        try {
+            return work.getAsBoolean();
+        } catch (NoVerdictException failure) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    private void endRunAhead() {
+        runAhead().ifPresent(RunAhead::close);
+        ahead = null;
     }
 
     private void cutShortIfCrowded(SliceTurn current) {
@@ -235,6 +278,7 @@ final class Swapper implements AutoCloseable {
 
     @Override
     public void close() {
+        endRunAhead();
         endTurn();
     }
 }

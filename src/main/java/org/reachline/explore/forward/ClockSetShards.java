@@ -165,11 +165,6 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public State unpack(long[] bits) {
-        return MarkingBitSampler.unpack(graph.codec(), bits);
-    }
-
-    @Override
     public void addEntries() {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }

@@ -62,13 +62,6 @@ final class MarkingBitSampler {
         return census;
     }
 
-    /** Returns a marking of a census, with all clocks at 0. */
-    static State unpack(MarkingCodec codec, long[] bits) {
-        int[] marking = new int[codec.words()];
-        Arrays.setAll(marking, word -> (int) (bits[word / 2] >>> (word % 2 * Integer.SIZE)));
-        return codec.unpack(marking, 0);
-    }
-
     private static long[] bitsOf(int[] marking) {
         long[] bits = new long[Math.ceilDiv(marking.length, 2)];
         for (int word = 0; word < marking.length; word++) {

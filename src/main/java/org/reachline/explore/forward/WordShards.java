@@ -113,11 +113,6 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public State unpack(long[] bits) {
-        return MarkingBitSampler.unpack(codec, bits);
-    }
-
-    @Override
     public void addEntries() {
         codec.nets()
                 .task()

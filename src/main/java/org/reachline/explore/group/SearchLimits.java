@@ -10,7 +10,7 @@ import org.reachline.model.task.TraceAllowance;
  * @param mostMachinesInRounds owners on more machines may run freely. That takes two or three times the work, but no waiting.
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
  * @param surveyNanos the least time between two looks at the balance of a group
- * @param freeSwaps how many times any search may load its memory from files, however little it finds
+ * @param freeSwaps how many times a search may load its memory from files in vain, while others hold that memory
  * @param forwardPathNanos for how long paths are sought only forwards, while the owners wait. Until its code is compiled, that
  *     search can take longer than a small count.
  * @param traceMillis the least {@link TraceAllowance}
@@ -25,5 +25,5 @@ public record SearchLimits(
         long forwardPathNanos,
         long traceMillis) {
     public static final SearchLimits DEFAULT = new SearchLimits(
-            8 << 20, 20, 48, 150_000_000, 1_000_000_000, 6, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
+            8 << 20, 20, 48, 150_000_000, 1_000_000_000, 12, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
 }

@@ -25,7 +25,4 @@ public interface MemoryShards extends Shards {
      *     even after memory has run out.
      */
     BitCensus sampleBits(boolean withSteps);
-
-    /** Returns a marking of a {@link #sampleBits census}, with all clocks at 0. */
-    State unpack(long[] bits);
 }

@@ -130,11 +130,6 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
-    public State unpack(long[] bits) {
-        return graph.unpack(bits, 0);
-    }
-
-    @Override
     public void addEntries() {
         task.entries().forEach(entry -> addSuccessors(graph.entry(entry), 1));
     }

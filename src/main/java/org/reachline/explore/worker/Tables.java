@@ -38,7 +38,6 @@ final class Tables {
                 stored -> session.space().turnBackward(join.encoding(), stored, pool),
                 filesOf(session, seat),
                 new SpillBudget(
-                        session.space().task(),
                         pool,
                         spill,
                         session.environment().limits().freeSwaps(),

@@ -509,7 +509,7 @@ class OwnedSetsTest {
                                         tables,
                                         stored -> space.turnBackward(encoding, TinySlices.of(stored, slices), pool),
                                         files.getLast(),
-                                        new SpillBudget(task, pool, new Spill(1, 1), 1_000, own -> own)));
+                                        new SpillBudget(pool, new Spill(1, 1), 1_000, own -> own)));
                 forward.getLast().assign(map, self);
             }
             forward.getFirst().addEntries();

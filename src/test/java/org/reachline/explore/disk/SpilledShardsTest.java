@@ -40,7 +40,7 @@ import org.reachline.testing.Models;
 class SpilledShardsTest {
     private final MemoryPool pool = new MemoryPool(2 << 20);
     private final MemoryFiles files = new MemoryFiles();
-    private int freeSwaps = SearchLimits.DEFAULT.freeSwaps();
+    private long neighboursBytes;
     private int turns;
     private IntConsumer beforeTurn = _ -> {};
 
@@ -114,7 +114,7 @@ class SpilledShardsTest {
                 () -> fullAfter(3, space.newShards(encoding, pool, 0)),
                 stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
                 files,
-                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps, own -> own))) {
+                budget())) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             IntStream.range(0, 20).forEach(_ -> entries.forEach(shards::absorb));
             while (shards.expand()) {
@@ -136,14 +136,36 @@ class SpilledShardsTest {
         });
     }
 
+    /** Each lap is longer than the last, and passes through many slices. */
     @Test
-    void anEndlessSearchThatKeepsChangingItsSliceIsGivenUp() {
+    void anEndlessSearchThatKeepsChangingItsSliceSoonReachesTheLimitOnDisk() {
         StateSpace space = new ClockSetSpace(Task.of(Models.parse(Models.GROWS_BEHIND_TESTS_FOR_ZERO)));
-        freeSwaps = 1;
+        neighboursBytes = (4L << 30) - 8 * pool.limitBytes();
+        beforeTurn = turn -> assertThat(turn).isLessThan(1_000);
+
         assertThatThrownBy(() -> explore(space))
                 .isInstanceOf(NoVerdictException.class)
-                .hasMessage(
-                        "out of memory, and far too slow with its states on disk, for a model that may be unbounded");
+                .hasMessage("out of memory, and the limit of 4096 MiB of states on disk is reached too");
+    }
+
+    /** Eleven doublings fill a wheel of 2,048, which then turns as often. No number in the model comes near that. */
+    @Test
+    void aFiniteSearchWhoseLoopMultipliesItsTokensIsCounted() {
+        StateSpace space = new PackedSpace(Task.of(Models.parse("""
+                module M { place rounds = 10, p = 1, q, laps, doubling = 1, returning, fill, drain
+                  transition twice : p -> 2 * q + laps when doubling
+                  transition turn : doubling -> returning when not p
+                  transition back : q -> p when returning
+                  transition again : returning + rounds -> doubling when not q
+                  transition start : returning -> fill when not q and not rounds
+                  transition move : p -> q when fill
+                  transition flip : fill -> drain when not p
+                  transition undo : q -> p when drain
+                  transition flop : drain + laps -> fill when not q }
+                configuration C { instance m : M }
+                """)));
+
+        assertThat(explore(space).states()).isEqualTo(3 * 2047 + 2 * 11 + 2048 * 2 * 2049);
     }
 
     /** Both counters run through all their values again and again, and no sum of tokens bounds them. */
@@ -157,7 +179,6 @@ class SpilledShardsTest {
                   transition windB : -> 100 * b when not b and a }
                 configuration C { instance w : Wheels }
                 """));
-        freeSwaps = 0;
         Tally tally = explore(asSets ? new ClockSetSpace(task) : new PackedSpace(task));
         assertThat(tally.states()).isEqualTo(4001 * 100 + 4001 + 100);
         assertThat(turns).isGreaterThan(8);
@@ -165,7 +186,6 @@ class SpilledShardsTest {
 
     /** A chain of as many states, whose one counter only falls, takes few turns. */
     @Test
-    @KnownIssue(because = "no bit of the marking keeps the line in a slice", failsWith = "1000 to be less than: 1000")
     void aDeepLineWhoseCountersAllKeepChangingTakesFewTurns() {
         Task task = Task.of(Models.parse("""
                 module Wheels { place a = 1001, b = 1000
@@ -218,6 +238,10 @@ class SpilledShardsTest {
         return asSets ? new ClockSetSpace(task, new WorkLimits(1 << 15, 1 << 16)) : new PackedSpace(task);
     }
 
+    private SpillBudget budget() {
+        return new SpillBudget(pool, new Spill(1, 1), SearchLimits.DEFAULT.freeSwaps(), own -> own + neighboursBytes);
+    }
+
     private Tally explore(StateSpace space) {
         for (byte[] encoding = space.chooseEncoding(); ; ) {
             try {
@@ -239,7 +263,7 @@ class SpilledShardsTest {
                 newTables,
                 stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
                 files,
-                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps, own -> own))) {
+                budget())) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();
             while (shards.expand()) {

@@ -2,7 +2,9 @@ package org.reachline.explore.backward;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.explore.shard.MemoryShards;
@@ -48,6 +50,9 @@ public final class BackwardSlices extends CountedShards {
     private final SlicePost post;
     private final List<Member> members = new ArrayList<>();
 
+    /** The members that have worked since they were last swapped out. No other names a set, and there may be thousands. */
+    private final Set<Member> inMemory = new LinkedHashSet<>();
+
     /** The lists of orders that some slice has yet to take. A search for a path may end before all have begun it. */
     private final List<List<SetOrder>> orders = new ArrayList<>();
 
@@ -77,7 +82,6 @@ public final class BackwardSlices extends CountedShards {
         final Columns columns;
         final SetOwner owner;
         int ordersTaken;
-        boolean inMemory;
 
         Member(int slice, Columns columns, SetOwner owner) {
             this.slice = slice;
@@ -183,12 +187,12 @@ public final class BackwardSlices extends CountedShards {
     private long advance(Member member) {
         if (hasOrders(member)) {
             makeRoom(MEMORY_PER_ROOM_TO_BEGIN, _ -> true);
-            member.inMemory = true;
+            inMemory.add(member);
             member.owner.obey(orders.get(member.ordersTaken++));
             return 0;
         }
         makeRoomFor(member);
-        member.inMemory = true;
+        inMemory.add(member);
         long work = portions.work();
         if (post.hasMailFor(member.slice)) {
             post.deliver(member.slice, member.owner::receive);
@@ -221,9 +225,9 @@ public final class BackwardSlices extends CountedShards {
             return;
         }
         boolean anySets = false;
-        for (Member member : members) {
-            if (member.inMemory && mayLeave.test(member)) {
-                member.inMemory = false;
+        for (Member member : List.copyOf(inMemory)) {
+            if (mayLeave.test(member)) {
+                inMemory.remove(member);
                 anySets |= member.columns.swapOut(stored.memoryBytes() / MEMORY_PER_KEPT_BYTE / members.size());
             }
         }
@@ -234,7 +238,7 @@ public final class BackwardSlices extends CountedShards {
                 && sets.planBytes() > Math.min(roomBytes(), stored.memoryBytes() / MEMORY_PER_PLAN_BYTE)) {
             sets.forgetPlans();
         }
-        if (members.stream().noneMatch(member -> member.inMemory)) {
+        if (inMemory.isEmpty()) {
             unswappableBytes = loader.memory().heldBytes();
         }
     }
@@ -251,7 +255,7 @@ public final class BackwardSlices extends CountedShards {
     private void collect() {
         preimages.forgetSets();
         sets.collect(keep -> {
-            members.forEach(member -> member.columns.update(keep));
+            inMemory.forEach(member -> member.columns.update(keep));
             post.update(keep);
         });
     }

@@ -100,7 +100,9 @@ final class Slices {
     StoredSlices counted(Shards shards, BatchStore store, SpillBudget budget) {
         long allBytes = memoryBytes();
         List<StoredSlices.Content> contents = slices.stream()
-                .map(slice -> new StoredSlices.Content(slice.saved, budget.piecesToJudge(Arrays.stream(slice.states).sum(), slice.memoryBytes, allBytes)))
+                .map(slice -> new StoredSlices.Content(
+                        slice.saved,
+                        budget.piecesToJudge(Arrays.stream(slice.states).sum(), slice.memoryBytes, allBytes)))
                 .toList();
         return new StoredSlices(shards, contents, store, map, tree, groupSize, self, budget.memoryBytes());
     }

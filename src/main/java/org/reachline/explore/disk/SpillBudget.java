@@ -1,16 +1,10 @@
 package org.reachline.explore.disk;
 
-import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.reachline.explore.message.Spill;
-import org.reachline.model.State;
-import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.semantics.step.Nets;
 
 /**
  * What one owner may spend before its search ends without a verdict. It reads no clock, so a pause or a slow disk costs

@@ -16,6 +16,12 @@ import org.reachline.platform.memory.MemoryAccount;
  * each {@link NodeStore} that reads the range, before it holds any node. Thread-safe.
  */
 final class PageRange {
+    /** A collection opens a page before it frees any, so where memory is short, a page takes only this part of the room. */
+    private static final int ROOM_PER_PAGE = 8;
+
+    /** Each page costs a collection the same tables, however short it is. */
+    private static final int SHORT_PAGE_WORDS = PAGE_WORDS / 8;
+
     private final int firstPage;
     private final int pageLimit;
     private final MemoryAccount memory;
@@ -59,7 +65,12 @@ final class PageRange {
     /** Returns the number of another page, for a region that has used so many words of its last. A spare one is preferred. */
     int open(int leastWords, int wantedWords, int usedOfLast) {
         long[] spare = leastWords <= PAGE_WORDS ? takeSpare() : null;
-        return enter(spare != null ? spare : memory.newLongs(Math.max(leastWords, wantedWords)), usedOfLast);
+        return enter(
+                spare != null ? spare : memory.newLongs(Math.max(leastWords, affordable(wantedWords))), usedOfLast);
+    }
+
+    private long affordable(int wantedWords) {
+        return Math.min(wantedWords, Math.max(SHORT_PAGE_WORDS, memory.roomBytes() / Long.BYTES / ROOM_PER_PAGE));
     }
 
     /** Makes it empty, and returns its pages, by their numbers from the first on. Each must be given to {@link #recycle}. */

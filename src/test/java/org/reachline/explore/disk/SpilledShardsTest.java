@@ -136,6 +136,14 @@ class SpilledShardsTest {
         });
     }
 
+    @Test
+    void onlyALargeSliceIsCutFinerForASearchBackwardsThatLackedRoom() {
+        SpillBudget finest = new SpillBudget(pool, new Spill(1, 36), 1, own -> own);
+
+        assertThat(finest.piecesToJudge(1_000, 100_000, 10_000_000)).isOne();
+        assertThat(finest.piecesToJudge(1_000_000, 100_000, 10_000_000)).isEqualTo(36);
+    }
+
     /** Each lap is longer than the last, and passes through many slices. */
     @Test
     void anEndlessSearchThatKeepsChangingItsSliceSoonReachesTheLimitOnDisk() {
@@ -259,11 +267,7 @@ class SpilledShardsTest {
             return space.newShards(encoding, pool, turns++);
         };
         try (SpilledShards shards = new SpilledShards(
-                1,
-                newTables,
-                stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
-                files,
-                budget())) {
+                1, newTables, stored -> space.turnBackward(space.chooseEncoding(), stored, pool), files, budget())) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();
             while (shards.expand()) {

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,9 +104,7 @@ class LocalExplorerTest {
         Interpreter interpreter = new Interpreter(task.model());
         List<Verdict> expected = ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()));
         int refusals = 0;
-        // From 2 to 6 MiB all twelve claims and their traces take minutes on disk. The next test has fewer.
-        LongUnaryOperator skipCrawls = limit -> limit > 2 << 20 ? Math.max(6 << 20, limit) : limit;
-        for (long limit = 1 << 20, answers = 0; answers < 2; limit = skipCrawls.applyAsLong(limit + limit / 4)) {
+        for (long limit = 1 << 20, answers = 0; answers < 2; limit = limit + limit / 4) {
             try (LocalExplorer explorer = explorer(new MemoryPool(limit))) {
                 Outcome outcome = explorer.start(bytes, Grids.options(threads, Long.MAX_VALUE, 5_000), threads)
                         .outcome()

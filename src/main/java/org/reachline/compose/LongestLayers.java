@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.State;
+import org.reachline.property.ClaimTurn;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
 import org.reachline.semantics.interpreter.Edge;
@@ -30,6 +31,7 @@ final class LongestLayers implements ReachableSets.LongestStays {
         try (EdgePreimages preimages = sets.preimages.taking(moves);
                 TaskSet inside = preimages.waitingFrom(states)) {
             for (TaskSet last = inside; !last.isEmpty(); last = layers.getLast()) {
+                ClaimTurn.payForUnitOfTime(this::close);
                 TaskSet shorter = last;
                 layers.add(new TaskSet(task, mode -> preimages.unitBefore(mode, shorter.in(mode), shorter.in(mode))));
                 preimages.closeUnderActions(layers.getLast(), shorter, states);

@@ -3,6 +3,7 @@ package org.reachline.compose;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.property.ClaimTurn;
 
 /**
  * Some waits, followed forwards. The layer at index k holds the waiting moments that they reach in exactly k units of time.
@@ -39,6 +40,7 @@ final class WaitLayers implements AutoCloseable {
         try (TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
             layers.add(going.atOnce(starts));
             while (!layers.getLast().isEmpty() && !mayLast()) {
+                ClaimTurn.payForUnitOfTime(this::close);
                 TaskSet last = layers.getLast();
                 int index = layers.size() - 1;
                 unseen.removeAll(last);

@@ -206,6 +206,7 @@ final class Avoidance {
                     return algebra.define(set ->
                             ((ExploredSets) sets).computeProgressing(set, known, ends, moves, row.orElseThrow()));
                 }
+                ClaimTurn.payForRound();
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();
                 try (previous) {

@@ -1,27 +1,45 @@
 package org.reachline.property;
 
-import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
 
-/** What the form of a claim tells of its cost, from the least to the most. */
-enum ClaimCost {
-    /** It is read from the set of all states. */
-    NO_SEARCH,
-    SOME_PATHS,
-    ALL_PATHS,
-    FAIR_PATHS;
+/**
+ * What the form of a claim tells of its cost.
+ *
+ * @param pairs how many pairs of searches its formula needs. The usual forms need one, and so rival runs can order them freely.
+ */
+record ClaimCost(Kind kind, long pairs) {
+    static final Comparator<ClaimCost> CHEAPEST_FIRST =
+            Comparator.comparing(ClaimCost::kind).thenComparingLong(ClaimCost::pairs);
+
+    /** From the cheapest to the dearest. */
+    enum Kind {
+        /** It is read from the set of all states. */
+        NO_SEARCH,
+        /** It needs the moves of each state, which may have no room where the states have. */
+        MOVES,
+        SOME_PATHS,
+        ALL_PATHS,
+        FAIR_PATHS
+    }
 
     static ClaimCost of(Claim claim) {
-        ClaimCost cost = switch (claim) {
-            case Claim.Holds holds -> of(belowReachability(holds.formula()));
-            case Claim.Count count -> of(count.formula());
-            case Claim.Bound _ -> NO_SEARCH;
-            case Claim.Free _ -> SOME_PATHS;
-            case Claim.LeadsTo _ -> ALL_PATHS;
-        };
-        return cost == ALL_PATHS && claim.scope().hasFairness() ? FAIR_PATHS : cost;
+        List<Kind> searches = new ArrayList<>();
+        switch (claim) {
+            case Claim.Holds holds -> addSearches(belowReachability(holds.formula()), searches);
+            case Claim.Count count -> addSearches(count.formula(), searches);
+            case Claim.Bound _ -> {}
+            case Claim.Free _ -> searches.add(Kind.SOME_PATHS);
+            case Claim.LeadsTo _ -> searches.add(Kind.ALL_PATHS);
+        }
+        Kind dearest = searches.isEmpty() ? Kind.NO_SEARCH : Collections.max(searches);
+        return new ClaimCost(
+                dearest == Kind.ALL_PATHS && claim.scope().hasFairness() ? Kind.FAIR_PATHS : dearest,
+                Math.ceilDiv(searches.size() - Collections.frequency(searches, Kind.MOVES), 2));
     }
 
     private static StateFormula belowReachability(StateFormula formula) {
@@ -32,22 +50,22 @@ enum ClaimCost {
                 : plain;
     }
 
-    private static ClaimCost of(StateFormula formula) {
-        return switch (formula) {
-            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> NO_SEARCH;
-            case StateFormula.Not not -> of(not.operand());
-            case StateFormula.And and -> atLeast(NO_SEARCH, and.operands());
-            case StateFormula.ExistsNext next -> atLeast(SOME_PATHS, List.of(next.operand()));
-            case StateFormula.ExistsUntil until -> atLeast(SOME_PATHS, List.of(until.through(), until.goal()));
-            case StateFormula.AllUntil _ -> ALL_PATHS;
-        };
+    private static void addSearches(StateFormula formula, List<Kind> searches) {
+        switch (formula) {
+            case StateFormula.Marking _ -> {}
+            case StateFormula.Fires _, StateFormula.Deadlock _ -> searches.add(Kind.MOVES);
+            case StateFormula.Not not -> addSearches(not.operand(), searches);
+            case StateFormula.And and -> and.operands().forEach(operand -> addSearches(operand, searches));
+            case StateFormula.ExistsNext next -> add(Kind.SOME_PATHS, searches, next.operand());
+            case StateFormula.ExistsUntil until -> add(Kind.SOME_PATHS, searches, until.through(), until.goal());
+            case StateFormula.AllUntil until -> add(Kind.ALL_PATHS, searches, until.through(), until.goal());
+        }
     }
 
-    private static ClaimCost atLeast(ClaimCost least, List<StateFormula> parts) {
-        ClaimCost cost = least;
-        for (StateFormula part : parts) {
-            cost = Comparators.max(cost, of(part));
+    private static void add(Kind search, List<Kind> searches, StateFormula... operands) {
+        searches.add(search);
+        for (StateFormula operand : operands) {
+            addSearches(operand, searches);
         }
-        return cost;
     }
 }

@@ -1,17 +1,20 @@
 package org.reachline.property;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
+import com.google.common.math.LongMath;
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
@@ -25,9 +28,12 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /** Answers a task's claims from the sets of its reachable states, whichever method holds those. */
 public final class ClaimJudge {
+    private static final int TURN_GROWTH = 16;
+
     private final Task task;
     private final ReachableSets sets;
     private final Interpreter interpreter;
+    private final List<State> entries;
     private final List<Verdict> verdicts;
     private final Observer observer;
     private final ShortestTraces<Integer> traces = new ShortestTraces<>();
@@ -56,6 +62,7 @@ public final class ClaimJudge {
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
+        entries = TraceBuilder.entriesOf(task);
         proofs = new ModuleProofs(task, sets, interpreter);
         homes = new HomeStates(task, sets, () -> ++lastSet);
     }
@@ -83,12 +90,12 @@ public final class ClaimJudge {
      */
     private List<Verdict> judgeAll(boolean makesSets) {
         List<List<Integer>> deferred = byProperty();
-        List<Integer> last =
-                makesSets || deferred.isEmpty() || deferred.getLast().size() > 1 ? List.of() : deferred.removeLast();
-        deferred.forEach(claims -> judge(claims, _ -> false));
-        if (last.isEmpty()) {
+        List<Integer> last = judgeAllButOne(deferred);
+        if (makesSets || last.size() != 1) {
+            judge(last, _ -> false);
             observer.judged(Collections.unmodifiableList(verdicts));
         } else {
+            deferred.remove(last);
             judgeAndTrace(last.getFirst());
         }
         for (List<Integer> claims : deferred) {
@@ -99,6 +106,20 @@ public final class ClaimJudge {
                     _ -> true);
         }
         return List.copyOf(verdicts);
+    }
+
+    /** Judges some properties in ever longer turns, and returns the claims of the one that is left last. */
+    private List<Integer> judgeAllButOne(List<List<Integer>> properties) {
+        record Waiting(List<Integer> claims, long rounds) {}
+        Queue<Waiting> queue =
+                new ArrayDeque<>(Lists.transform(properties, claims -> new Waiting(claims, ClaimTurn.FIRST_ROUNDS)));
+        while (queue.size() > 1) {
+            Waiting next = queue.remove();
+            if (!ClaimTurn.suffices(next.rounds(), () -> judge(next.claims(), _ -> false))) {
+                queue.add(new Waiting(next.claims(), LongMath.saturatedMultiply(next.rounds(), TURN_GROWTH)));
+            }
+        }
+        return queue.isEmpty() ? List.of() : queue.remove().claims();
     }
 
     /** Returns the indexes of the claims, with those of one local property together. Cheap ones come first, so that a time limit costs the fewest. */
@@ -113,7 +134,8 @@ public final class ClaimJudge {
         ListMultimap<ClaimCost, List<Integer>> byCost = Multimaps.index(
                 observer.sharing().inOrder(List.copyOf(groups.values())),
                 claims -> ClaimCost.of(task.claims().get(claims.getFirst())));
-        return Stream.of(ClaimCost.values())
+        return byCost.keySet().stream()
+                .sorted(ClaimCost.CHEAPEST_FIRST)
                 .flatMap(cost -> byCost.get(cost).stream())
                 .collect(Collectors.toCollection(ArrayList::new));
     }
@@ -152,7 +174,7 @@ public final class ClaimJudge {
                 observer.judging(
                         new ClaimAtHand(index + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
                 Interruption.poll();
-                TraceBuilder trace = new TraceBuilder(interpreter, sets, algebra, task.entries(), traces, mayTrace);
+                TraceBuilder trace = new TraceBuilder(interpreter, sets, algebra, entries, traces, mayTrace);
                 Claim claim = task.claims().get(index);
                 settle(
                         index,
@@ -173,7 +195,7 @@ public final class ClaimJudge {
     }
 
     private long bound(List<Formula.Sum> sums, SetAlgebra algebra) {
-        State initial = State.declared(task.model(), task.entries().getFirst());
+        State initial = entries.getFirst();
         return Bisection.largest(
                 sums.get(initial.configuration()).value(initial.marking()),
                 Long.MAX_VALUE,

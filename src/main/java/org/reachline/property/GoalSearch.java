@@ -170,7 +170,7 @@ public final class GoalSearch {
 
     private Witness pathInto(SetAlgebra algebra, int set, Goal goal) {
         TraceBuilder builder = new TraceBuilder(
-                new Interpreter(model), sets, algebra, task.entries(), new ShortestTraces<>(), _ -> true);
+                new Interpreter(model), sets, algebra, TraceBuilder.entriesOf(task), new ShortestTraces<>(), _ -> true);
         Verdict.Trace trace = builder.build(() -> builder.reach(set));
         return new Witness(goal, builder.entry(), trace.moves(), trace.path());
     }

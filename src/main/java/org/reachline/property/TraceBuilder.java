@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.task.ShortestTraces;
+import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.semantics.interpreter.Edge;
@@ -69,7 +70,7 @@ final class TraceBuilder {
             Interpreter interpreter,
             ReachableSets sets,
             SetAlgebra algebra,
-            List<Integer> entries,
+            List<State> entries,
             ShortestTraces<?> rivals,
             Predicate<Verdict> mayBegin) {
         this.mayBegin = mayBegin;
@@ -78,11 +79,16 @@ final class TraceBuilder {
         maxMoves = rivals.mostMoves();
         maxFirings = rivals.mostFirings();
         this.algebra = algebra;
-        this.entries = entries.stream()
-                .map(index -> State.declared(interpreter.model(), index))
-                .toList();
+        this.entries = entries;
         end = this.entries.getFirst();
         entry = end.configuration();
+    }
+
+    /** Returns the states at which the traces of a task may begin. */
+    static List<State> entriesOf(Task task) {
+        return task.entries().stream()
+                .map(index -> State.declared(task.model(), index))
+                .toList();
     }
 
     /** Returns a verdict with the trace that some calls of this builder make, if it may begin. Within such calls, it only goes on. */

@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.compose.Budget;
+import org.reachline.compose.Composer;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Property;
@@ -20,14 +23,16 @@ import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Work;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.CyclingLines;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
@@ -111,12 +116,60 @@ class ClaimJudgeTest {
     }
 
     @Test
-    @KnownIssue(because = "claims of one kind take no turns", failsWith = "the first to be judged")
+    void whatTheMarkingsTellIsJudgedBeforeAnyMoveIsListed() {
+        assertThat(orderOfJudging("property second : EF deadlock  property first : EF m.b"))
+                .containsExactly("first", "second");
+    }
+
+    @Test
     void aQuickClaimDoesNotWaitForASlowOneOfItsKind() {
         assertThat(orderOfJudging("property slow : AG EF AG EF AG EF m.a  property quick : EX m.b")
                         .getFirst())
                 .as("the first to be judged")
                 .isEqualTo("quick");
+    }
+
+    /** The first response takes a round for each piece on listed states, and a layer for each unit of time in a composition. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClaimThatProvesSlowGivesWayToOneOfTheSameForm(boolean composed) {
+        int pieces = composed ? 5_000 : 200;
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module M { place todo = %d, idle = 1, a, b  transition start : idle -> a
+                  transition go : a[1, inf] + todo -> b  transition back : b[1, inf] -> a }
+                configuration C { instance m : M }  switch again : C -> C keep all
+                property slow : m.start leads to not m.todo  property quick : m.b leads to m.a
+                """.formatted(pieces)));
+        Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+        List<Integer> turns = new ArrayList<>();
+
+        List<Verdict> verdicts = composed ? compose(task, turns) : judgeListed(task, turns);
+
+        assertThat(turns).containsSubsequence(1, 2, 1);
+        assertThat(verdicts).extracting(verdict -> verdict.value().intValue()).containsExactly(2 * pieces - 1, 1);
+    }
+
+    private static List<Verdict> compose(Task task, List<Integer> turns) {
+        ClaimSharing noting = new ClaimSharing() {
+            @Override
+            public boolean isSettled(int claim) {
+                turns.add(claim + 1);
+                return false;
+            }
+        };
+        Budget budget = new Budget() {
+            @Override
+            public void poll(long statesKnown) {}
+
+            @Override
+            public ClaimSharing sharing() {
+                return noting;
+            }
+        };
+        return new Composer(Store.NONE, new MemoryPool(1 << 28))
+                .compose(task, budget)
+                .outcome()
+                .verdicts();
     }
 
     private static List<String> orderOfJudging(String properties) {
@@ -125,20 +178,23 @@ class ClaimJudgeTest {
                 configuration C { instance m : M }
                 """ + properties));
         Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
-        Interpreter interpreter = new Interpreter(task.model());
-        List<String> judged = new ArrayList<>();
+        List<Integer> turns = new ArrayList<>();
+        var _ = judgeListed(task, turns);
+        return Lists.transform(
+                turns, number -> parsed.properties().get(number - 1).name());
+    }
 
-        var _ = ClaimJudge.judge(
+    private static List<Verdict> judgeListed(Task task, List<Integer> turns) {
+        Interpreter interpreter = new Interpreter(task.model());
+        return ClaimJudge.judge(
                 task,
                 new InterpretedSets(interpreter, interpreter.initial()),
                 new ClaimJudge.Observer() {
                     @Override
                     public void judging(ClaimAtHand claim, List<Verdict> soFar) {
-                        judged.add(parsed.properties().get(claim.number() - 1).name());
+                        turns.add(claim.number());
                     }
                 },
                 false);
-
-        return judged;
     }
 }

@@ -96,6 +96,8 @@ final class ComposedSets implements ForwardSets {
                         preimages.statesWaitingInto(mode ->
                                 preimages.firing(mode, preimages.moments.in(mode), transitions.get(mode.index())));
                     case SetOperation.Listed(List<State> states) -> new TaskSet(task, mode -> listed(mode, states));
+                    case SetOperation.Running(List<List<Integer>> places) ->
+                        new TaskSet(task, mode -> running(mode, places.get(mode.index())));
                     case SetOperation.AtRest() -> preimages.statesWaitingInto(this::resting);
                     case SetOperation.Intersection(int left, int right) -> combine(left, right, forest::intersection);
                     case SetOperation.Union(int left, int right) -> combine(left, right, forest::union);
@@ -331,6 +333,11 @@ final class ComposedSets implements ForwardSets {
         int settled = task.settled(mode, preimages.moments.in(mode));
         return forest.difference(
                 settled, task.images.sources(settled, mode.dynamics().dueStep(), preimages.moments.in(mode)));
+    }
+
+    private int running(SymbolicConfiguration mode, List<Integer> places) {
+        int states = preimages.states.in(mode);
+        return forest.difference(states, task.withClocksStopped(mode, states, places::contains));
     }
 
     private int listed(SymbolicConfiguration mode, List<State> states) {

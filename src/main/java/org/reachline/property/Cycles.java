@@ -19,7 +19,7 @@ import org.reachline.property.Counters.Counter;
  * to a move that meets the demand (Emerson and Lei's fixed point). No such cycle is lost on the way, and from each state of the
  * core a path leads to one.
  *
- * <p>A round takes out only the last of a row of unfair cycles, and a batch has one for each piece. So after a few rounds it
+ * <p>A round takes out only the last of a row of unfair cycles, and a batch has one for each piece, as a timer has for each tick. So after a few rounds it
  * also looks for {@link Counters} that no cycle changes, and leaves out the moves that do. The row then falls apart.
  */
 final class Cycles {
@@ -109,6 +109,7 @@ final class Cycles {
         SetAlgebra holder = algebra.scratch();
         try {
             for (int left = part.states(), round = 1, tried = 0; ; round++) {
+                ClaimTurn.payForRound();
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();
                 try (previous) {
@@ -143,14 +144,16 @@ final class Cycles {
         }
     }
 
-    /** Returns states of a set that include each cycle which changes a counter, and all that leads to them within the set. */
+    /** Returns states of a set that include each cycle with a move that may change a counter. No cycle leaves them. */
     private int mayChangeOnCycles(Counter counter, int set, MoveFilter taken, SetAlgebra holder) {
         try (SetAlgebra scratch = algebra.scratch()) {
             int left = set;
-            for (StateFormula.Fires steps : List.of(counter.lowering(), counter.raising(), counter.lowering())) {
+            for (StateFormula.Fires steps : counter.onCycles()) {
                 left = scratch.somePath(left, changing(scratch, left, taken, steps, counter), taken);
             }
-            return holder.copy(left);
+            return counter.running() == null
+                    ? holder.copy(left)
+                    : holder.union(left, scratch.difference(set, scratch.of(counter.running())));
         }
     }
 

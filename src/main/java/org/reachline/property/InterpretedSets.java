@@ -21,6 +21,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -97,6 +98,7 @@ public final class InterpretedSets implements ReachableSets {
                                         fire.transitions(), transitions.get(configuration(arc.source))));
                     case SetOperation.Listed(List<State> listed) ->
                         listed.stream().mapToInt(this::known).collect(BitSet::new, BitSet::set, BitSet::or);
+                    case SetOperation.Running(List<List<Integer>> places) -> running(places);
                     case SetOperation.AtRest() ->
                         where(state -> interpreter.longestWait(states.get(state)) == Long.MAX_VALUE);
                     case SetOperation.Intersection(int left, int right) ->
@@ -223,6 +225,18 @@ public final class InterpretedSets implements ReachableSets {
 
         @Override
         public void close() {}
+    }
+
+    private BitSet running(List<List<Integer>> places) {
+        List<long[]> stops = interpreter.model().configurations().stream()
+                .map(Configuration::clockStops)
+                .toList();
+        return where(index -> {
+            State state = states.get(index);
+            return places.get(state.configuration()).stream()
+                    .anyMatch(place -> state.marking()[place] > 0
+                            && state.clocks()[place] < stops.get(state.configuration())[place]);
+        });
     }
 
     private BitSet endlessSteps(BitSet within) {

@@ -60,7 +60,11 @@ public record MoveFilter(
 
     /** Takes what can lie on a cycle that takes no time. A delayed transition resets a clock that is above 0, and only a wait raises one. */
     public MoveFilter inNoTime(Model model) {
-        return avoiding(model, transition -> transition.takes().stream().anyMatch(take -> take.earliest() > 0));
+        return avoiding(model, MoveFilter::isDelayed);
+    }
+
+    static boolean isDelayed(Transition transition) {
+        return transition.takes().stream().anyMatch(take -> take.earliest() > 0);
     }
 
     /** Takes no step with a transition that a test accepts. */
@@ -96,11 +100,7 @@ public record MoveFilter(
 
     /** Takes what a path may repeat for ever. */
     public MoveFilter withoutRare(ClaimScope scope) {
-        MoveFilter left = this;
-        for (Fires steps : scope.rare()) {
-            left = left.avoiding(steps);
-        }
-        return left;
+        return scope.rare().isEmpty() ? this : avoiding(Fires.anyOf(scope.rare()));
     }
 
     MoveFilter barring(Set<Integer> switches) {

@@ -20,6 +20,9 @@ public sealed interface SetOperation {
     /** The states in which nothing ever falls due and no urgent switch is open. Any other state has an edge. */
     record AtRest() implements SetOperation {}
 
+    /** The states in which one of some places, which are listed for each configuration, is marked and has a clock that has not stopped. */
+    record Running(List<List<Integer>> places) implements SetOperation {}
+
     /** Some reachable states, few enough for one message. */
     record Listed(List<State> states) implements SetOperation {}
 

@@ -61,6 +61,18 @@ final class LocalOperations {
         };
     }
 
+    /** Does the same for {@link SetOperation.Running}. */
+    IntUnaryOperator running(List<List<Integer>> places) {
+        return marking -> {
+            State state = graph.codec().unpack(markings.own.cells(), marking * markings.own.words);
+            int set = EMPTY;
+            for (int place : places.get(state.configuration())) {
+                set = graph.sets().diagrams().union(set, graph.running(all(marking), state, place));
+            }
+            return set;
+        };
+    }
+
     /** Does the same for {@link SetOperation.Frozen}. */
     IntUnaryOperator frozen(StateColumn among) {
         return marking -> !among.has(marking) || urgency.holdsIn(marking)

@@ -115,6 +115,7 @@ final class SetOwner implements ClockSets.Roots {
             case SetOperation.Fires(List<List<Integer>> transitions) ->
                 sets.fill(set, local.withMove(MoveFilter.ALL.firing(new StateFormula.Fires(transitions))));
             case SetOperation.Listed(List<State> states) -> sets.fill(set, local.listed(states));
+            case SetOperation.Running(List<List<Integer>> places) -> sets.fill(set, local.running(places));
             case SetOperation.AtRest() -> sets.fill(set, local.atRest());
             case SetOperation.Frozen(int among) -> sets.fill(set, local.frozen(sets.get(among)));
             case SetOperation.Predecessors(int targets, MoveFilter moves)

@@ -287,6 +287,14 @@ public final class SetGraph {
         return within(set, state, place -> new Interval(state.clocks()[place], state.clocks()[place]));
     }
 
+    /** Returns the part of a set with a state's marking in which a place is marked, and its clock has not stopped. */
+    public int running(int set, State state, int place) {
+        long stop = codec.nets().get(state.configuration()).stop(place);
+        return stop == 0 || state.marking()[place] == 0
+                ? EMPTY
+                : within(set, state, any -> any == place ? new Interval(0, stop - 1) : Interval.ALL);
+    }
+
     /** Returns the part of a set with a state's marking in which each place's clock lies in an interval. */
     int within(int set, State state, IntFunction<Interval> bounds) {
         Interval[] clocks = Arrays.stream(clockPlaces(state)).mapToObj(bounds).toArray(Interval[]::new);

@@ -63,7 +63,6 @@ final class LongCyclesTest {
     }
 
     @Test
-    @KnownIssue(because = "a clock is no counter", failsWith = "calls of the sets")
     void aLongTimerTakesNoRoundForEachTick() {
         assertHoldsAfterFewCalls(task("""
                 module Oven { place baking = 1, done, ready = 1, reading
@@ -86,6 +85,22 @@ final class LongCyclesTest {
     @Test
     void aComposedBatchTakesNoSearchThroughAllItsTimeForEachPiece() {
         assertThat(pollsToCompose(600)).isLessThan(10 * pollsToCompose(150));
+    }
+
+    /** The line has 6,004 states. */
+    @Test
+    @KnownIssue(
+            because = "a composition holds all waiting states for each unit of a wait",
+            failsWith = "out of memory: the limit")
+    void aLongWaitIsComposedInLittleMemory() {
+        Task task = task("""
+                module Oven { place baking = 1, done, ready = 1, reading
+                  transition finish : baking[3000, inf] -> done  transition poll : ready[1, inf] -> reading
+                  transition retry : reading -> reading  transition good : reading -> ready  fair good }
+                configuration Line { instance o : Oven }  property ends : o.baking leads to o.done""");
+        Composer composer = new Composer(Store.NONE, new MemoryPool(32 << 20));
+
+        assertThat(composer.compose(task, _ -> {}).outcome().verdicts()).allMatch(Verdict::holds);
     }
 
     private static long pollsToCompose(int batch) {
@@ -124,6 +139,43 @@ final class LongCyclesTest {
         }
     }
 
+    @Test
+    void timersWithRetriesAndModesHaveTheVerdictsOfTheDefinitions() {
+        List<String> extras = List.of(
+                "transition x# : baking[%d, inf] -> baking",
+                "transition x# : baking[0, %d] + reading -> baking + reading",
+                "transition x# : cooling[%d, inf] -> baking",
+                "transition x# : cooling[%d, inf] + reading -> cooling + ready",
+                "anytime transition x# : open[%d, inf] -> shut",
+                "transition x# : ready[0, %d] + cooling -> reading + cooling",
+                "anytime transition x# : reading[%d, inf] -> ready");
+        for (int seed = 0; seed < Integer.getInteger("reachline.seeds", 60); seed++) {
+            Dice dice = new Dice(seed);
+            StringBuilder body = new StringBuilder();
+            for (int extra = dice.between(0, 3); extra > 0; extra--) {
+                String line = dice.of(extras).formatted(dice.between(1, 20))
+                        + dice.of(List.of("", "", " fair x#", " rare x#"));
+                body.append(line.replace("#", Integer.toString(extra))).append('\n');
+            }
+            String modes = dice.chance(0.5)
+                    ? ""
+                    : "configuration Other { instance o : Oven(%d) } initial Line switch there : Line -> Other when o.ready keep o switch back : Other -> Line when o.reading %s"
+                            .formatted(dice.of(List.of(24, 24, 17)), dice.of(List.of("", "keep o", "keep o")));
+
+            assertRightByAllMethods(task("""
+                    module Oven(time) { place baking = 1, cooling, done, open = 1, shut, ready = 1, reading
+                      transition bake : baking[time, inf] -> cooling when open
+                      transition cool : cooling[18, inf] -> done
+                      transition poll : ready[1, inf] -> reading
+                      transition retry : reading -> reading  transition good : reading -> ready  fair good
+                      %s }
+                    configuration Line { instance o : Oven(24) } %s
+                    property ends : AG AF o.done  property cools : o.baking leads to o.cooling
+                    property stays : EF EG not o.done
+                    """.formatted(body, modes)));
+        }
+    }
+
     /** The least times have a common period of 65,231. */
     @Test
     void aLoopDoesNotGoRoundTheCommonPeriodOfAllStations() {
@@ -144,9 +196,6 @@ final class LongCyclesTest {
 
     /** All stations can come round in 1,525 units. */
     @Test
-    @KnownIssue(
-            because = "a loop is closed from at most 256 moves away, and each tick is a move",
-            failsWith = "the trace beside a scan cycle")
     void aLoopBesideAScanCycleHasATrace() {
         UnaryOperator<String> line = scan -> """
                 module Station(d) { place a = 1, b, never  transition x : a[1, 2] -> b  transition y : b[d, d] -> a }

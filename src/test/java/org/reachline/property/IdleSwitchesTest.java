@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Without a bound on the rows of switches, a {@code leads to} takes a backward search for each of its steps. */
@@ -17,9 +16,9 @@ class IdleSwitchesTest {
     }
 
     @Test
-    @KnownIssue(because = "each way to keep and reset places costs a layer", failsWith = "the bound for nine cells")
     void manyCellsThatRestartOneByOneHaveABound() {
-        assertThat(longestRow(9)).as("the bound for nine cells").isPresent();
+        assertThat(longestRow(9)).as("the bound for nine cells").hasValue(9);
+        assertThat(longestRow(90)).hasValue(90);
     }
 
     private static OptionalInt longestRow(int cells) {

@@ -108,9 +108,6 @@ final class LongTracesTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "paths that gave way are asked for only once, before it is known which entry has a whole route",
-            failsWith = "[] to contain exactly (and in same order): [230010]")
     void anExitIsSoughtFromAnEntryWhoseOwnRouteGaveWay() throws IOException {
         assertThat(traceLengths("""
                 module Tool { place ok = 1 }

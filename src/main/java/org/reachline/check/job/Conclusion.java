@@ -145,7 +145,10 @@ final class Conclusion {
 
     /** Returns further questions, once each earlier one has been answered or given up. There are none when the result can be given. */
     List<FollowUps.Question> nextQuestions() {
-        List<FollowUps.Question> first = hasAsked ? lostEvents.nextQuestions() : firstQuestions();
+        List<FollowUps.Question> first = hasAsked
+                ? Stream.concat(lostEvents.nextQuestions().stream(), crowded.furtherQuestions(reported).stream())
+                        .toList()
+                : firstQuestions();
         hasAsked = true;
         if (parsed.properties().stream().anyMatch(Property::isQuery)) {
             first.forEach(question -> question.unanswered().accept("a query does not judge it"));

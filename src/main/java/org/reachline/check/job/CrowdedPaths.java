@@ -2,8 +2,10 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
@@ -35,6 +37,11 @@ final class CrowdedPaths {
 
     private final List<Witness> findings = new ArrayList<>();
 
+    /** For each exit, the sets of entries from which it has been sought. */
+    private final SetMultimap<Goal, Set<Integer>> sought = HashMultimap.create();
+
+    private boolean hasNewExits;
+
     /** The answers cover the model's graph. */
     CrowdedPaths(TaskPlan agenda, List<PartAnswer> cover) {
         this.agenda = agenda;
@@ -43,19 +50,32 @@ final class CrowdedPaths {
 
     /** Takes the findings and planned ends that the result reports. The paths to exits go to the agenda. */
     List<FollowUps.Question> questions(List<Witness> reported) {
-        Map<Boolean, List<Witness>> planned =
-                reported.stream().collect(Collectors.partitioningBy(witness -> agenda.isPlannedEnd(witness.goal())));
-        List<Witness> faults = requireNonNull(planned.get(false));
-        List<Witness> ends = requireNonNull(planned.get(true));
-        Routes routes = agenda.routesTo(reported.stream().map(Witness::entry).toList());
-        List<Goal> exitsToFaults = exitsOnTheWayTo(faults, routes);
-        List<Goal> exitsToEnds = exitsOnTheWayTo(ends, routes);
-        exitsToEnds.removeAll(new HashSet<>(exitsToFaults));
+        List<Witness> faults = among(reported, false);
+        List<Witness> ends = among(reported, true);
         return Streams.concat(
                         askAgain(agenda.traces().withRoomAmong(faults, ends)),
                         askAlone(crowdedInTheirTasks(faults), UnaryOperator.identity(), findings::add),
-                        askForExits(exitsToFaults, routes.traced()),
-                        askForExits(exitsToEnds, routes.traced()))
+                        askForRoutes(reported))
+                .toList();
+    }
+
+    /** An exit's path may have completed the route to an entry, from which further exits can now be sought. */
+    List<FollowUps.Question> furtherQuestions(List<Witness> reported) {
+        return hasNewExits ? askForRoutes(reported).toList() : List.of();
+    }
+
+    private Stream<FollowUps.Question> askForRoutes(List<Witness> reported) {
+        hasNewExits = false;
+        Routes routes = agenda.routesTo(reported.stream().map(Witness::entry).toList());
+        List<Goal> exitsToFaults = exitsOnTheWayTo(among(reported, false), routes);
+        List<Goal> exitsToEnds = exitsOnTheWayTo(among(reported, true), routes);
+        exitsToEnds.removeAll(new HashSet<>(exitsToFaults));
+        return Stream.concat(askForExits(exitsToFaults, routes.traced()), askForExits(exitsToEnds, routes.traced()));
+    }
+
+    private List<Witness> among(List<Witness> reported, boolean plannedEnds) {
+        return reported.stream()
+                .filter(witness -> agenda.isPlannedEnd(witness.goal()) == plannedEnds)
                 .toList();
     }
 
@@ -84,8 +104,18 @@ final class CrowdedPaths {
                 })
                 .toList();
         return Stream.concat(
-                askAlone(exits, UnaryOperator.identity(), agenda::addExit),
-                askAlone(withOtherEntries, entries -> Set.copyOf(Sets.intersection(entries, traced)), agenda::addExit));
+                askOnce(exits, UnaryOperator.identity()),
+                askOnce(withOtherEntries, entries -> Set.copyOf(Sets.intersection(entries, traced))));
+    }
+
+    private Stream<FollowUps.Question> askOnce(List<Goal> exits, UnaryOperator<Set<Integer>> starts) {
+        List<Goal> unsought = new ArrayList<>(exits);
+        unsought.removeIf(
+                exit -> !sought.put(exit, starts.apply(answerOf(exit).part().entries())));
+        return askAlone(unsought, starts, exit -> {
+            hasNewExits = true;
+            agenda.addExit(exit);
+        });
     }
 
     /** Returns the findings whose paths have come. */

@@ -140,9 +140,30 @@ final class RivalTransitionsTest {
                         KEEP,
                         "transition lift# : part# + crane -> part# + crane on scan",
                         "transition kept# : log -> log on keep# transition lifted# : log -> log on lift#"));
+
+        assertFewTries(line);
+    }
+
+    /** A part may also be lifted by a hoist or pushed off, and each kind of entry has two senders. */
+    @Test
+    void soDoFollowersOfSeveralRivalsEach() {
+        assertFewTries(
+                new Line(
+                        "a log of two kinds",
+                        3 * PARTS + 1,
+                        "place crane = 1, log = %d transition lamp : log -> log on scan".formatted(PARTS + 1),
+                        List.of(
+                                KEEP,
+                                "transition lift# : part# + crane -> part# + crane on scan",
+                                "transition hoist# : part# + crane -> part# + crane on scan",
+                                "transition push# : part# + crane -> part# + crane on scan",
+                                "transition low# : log -> log on keep# or push# transition high# : log -> log on lift# or hoist#")));
+    }
+
+    private static void assertFewTries(Line line) {
         for (Model model : line.inSeveralOrders()) {
             assertThat(withinTries(() -> steps(model)).map(List::size))
-                    .as("stepper")
+                    .as("the steps of the stepper")
                     .contains(line.steps());
             assertThat(withinTries(() -> interpretedSteps(model)).map(List::size))
                     .as("interpreter")

@@ -3,10 +3,12 @@ package org.reachline.semantics.interpreter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
@@ -38,18 +40,21 @@ record Threats(
         return OptionalInt.empty();
     }
 
-    /** A transition that can fire only with one driver may count as a part of that. */
+    /** A transition that can fire only with one of some drivers may count as a part of each. */
     private long bound(int place) {
         Map<Integer, Long> own = new HashMap<>();
-        Map<Integer, Long> byCause = new HashMap<>();
+        Map<Integer, Long> bySoleCause = new HashMap<>();
+        Map<Integer, Long> byAnyCause = new HashMap<>();
         for (int rival : possible.toList()) {
             long taken = chosen.contains(rival) ? 0 : weight(rival, place);
             if (taken > 0) {
+                List<Integer> causes = contestedCauses(rival, place).orElse(List.of(rival));
                 own.put(rival, taken);
-                byCause.merge(contestedCause(rival, place).orElse(rival), taken, Long::sum);
+                bySoleCause.merge(causes.size() == 1 ? causes.getFirst() : rival, taken, Long::sum);
+                causes.forEach(cause -> byAnyCause.merge(cause, taken, Long::sum));
             }
         }
-        return Stream.of(own, byCause)
+        return Stream.of(own, bySoleCause, byAnyCause)
                 .distinct()
                 .mapToLong(takers -> Math.min(
                         mostTaken(place, takers, Comparator.comparingLong(this::demand)),
@@ -58,23 +63,36 @@ record Threats(
                 .orElseThrow();
     }
 
-    /** Returns the nearest transition that must join for this one to, and that may lack the tokens of another place. */
-    private Optional<Integer> contestedCause(int transition, int place) {
-        return Stream.iterate(soleDriver(transition), Optional::isPresent, cause -> cause.flatMap(this::soleDriver))
-                .flatMap(Optional::stream)
-                .filter(cause -> possible.lackingPlaces(cause, marking)
-                        .anyMatch(other -> other != place && weight(cause, other) > 0))
-                .findFirst();
+    /** Returns the nearest transitions of which one must join for this one to, and that may all lack the tokens of another place. */
+    private Optional<List<Integer>> contestedCauses(int transition, int place) {
+        Set<Integer> met = new LinkedHashSet<>();
+        for (List<Integer> latest = List.of(transition); !latest.isEmpty(); ) {
+            List<List<Integer>> needed =
+                    latest.stream().map(this::fewestDrivers).toList();
+            if (needed.contains(List.of())) {
+                return Optional.empty();
+            }
+            latest = needed.stream()
+                    .flatMap(List::stream)
+                    .filter(cause -> met.add(cause) && !isContested(cause, place))
+                    .toList();
+        }
+        return Optional.of(
+                met.stream().filter(cause -> isContested(cause, place)).toList());
     }
 
-    private Optional<Integer> soleDriver(int transition) {
+    private boolean isContested(int transition, int ignoredPlace) {
+        return possible.lackingPlaces(transition, marking)
+                .anyMatch(other -> other != ignoredPlace && weight(transition, other) > 0);
+    }
+
+    private List<Integer> fewestDrivers(int transition) {
         return net.transition(transition).neededTriggers().stream()
                 .filter(drivers -> drivers.stream().noneMatch(chosen::contains))
                 .map(drivers ->
                         drivers.stream().filter(possible::contains).distinct().toList())
-                .filter(drivers -> drivers.size() == 1)
-                .map(List::getFirst)
-                .findFirst();
+                .min(Comparator.comparingInt(List::size))
+                .orElse(List.of());
     }
 
     /**

@@ -3,10 +3,12 @@ package org.reachline.semantics.step;
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -14,8 +16,7 @@ import org.reachline.model.Transition.Take;
  * must be <i>crowded out</i>: those that join later must take a token that it needs. One thread uses it at a time.
  *
  * <p>It branches only on a rival of a transition that is left out, or on a cause of that rival. So the order in which
- * transitions are declared hides no dead end. The question is NP-complete, and some nets still make it slow, such as
- * those whose takers of a place exclude each other only through several drivers each.
+ * transitions are declared hides no dead end. The question is NP-complete, and some nets may still make it slow.
  */
 public final class CrowdingSearch {
     private static final int NONE = -1;
@@ -77,7 +78,7 @@ public final class CrowdingSearch {
             }
             Branch branch = branches.pop();
             enter(branch, undecided);
-            DemandBound bound = new DemandBound(takes, tokens, possible, taken, demand, this::soleDriver);
+            DemandBound bound = new DemandBound(takes, tokens, possible, taken, demand, this::fewestDrivers);
             int place = NONE;
             boolean hopeless = false;
             for (int index = 0; index < leftOut.length && !hopeless; index++) {
@@ -187,17 +188,14 @@ public final class CrowdingSearch {
         return NONE;
     }
 
-    /** Returns a possible transition without which this one cannot join, or else this one. */
-    private int soleDriver(int transition) {
-        for (int[] drivers : needs[transition]) {
-            int first = firstIn(possible, drivers);
-            if (first != NONE
-                    && firstIn(chosen, drivers) == NONE
-                    && IntStream.of(drivers).noneMatch(other -> other != first && possible.get(other))) {
-                return first;
-            }
-        }
-        return transition;
+    /** Returns the fewest possible transitions without any of which this one cannot join. They are none if it is triggered. */
+    private int[] fewestDrivers(int transition) {
+        return Stream.of(needs[transition])
+                .filter(drivers -> firstIn(chosen, drivers) == NONE)
+                .map(drivers ->
+                        IntStream.of(drivers).filter(possible::get).distinct().toArray())
+                .min(Comparator.comparingInt(drivers -> drivers.length))
+                .orElseGet(() -> new int[0]);
     }
 
     private boolean mayBeTriggered(int transition) {

@@ -1,12 +1,17 @@
 package org.reachline.semantics.step;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -14,7 +19,7 @@ import org.reachline.model.Transition.Take;
  * places. It is valid for one branch of a {@link CrowdingSearch}. One thread uses it at a time.
  *
  * <p>Each taker is put into one group, by another place that it needs. No more of a group can fire than that place has
- * tokens for. A taker may also count as a part of its only possible driver, without which
+ * tokens for. A taker may also count as a part of each of the drivers without any of which
  * it cannot fire. Any grouping gives a true bound, so the choice of groups matters only for speed.
  */
 final class DemandBound {
@@ -23,7 +28,7 @@ final class DemandBound {
     private final BitSet possible;
     private final long[] taken;
     private final long[] demand;
-    private final IntUnaryOperator soleDriver;
+    private final IntFunction<int[]> drivers;
     private final Map<Integer, Long> bounds = new HashMap<>();
     private final Map<Integer, Long> supplies = new HashMap<>();
 
@@ -37,15 +42,15 @@ final class DemandBound {
         }
     }
 
-    /** Each possible transition has its tokens beside those that are {@code taken}. Together they take {@code demand}. A transition that has no {@code soleDriver} is its own. */
+    /** Each possible transition has its tokens beside those that are {@code taken}. Together they take {@code demand}. One that has {@code drivers} needs one of them. */
     DemandBound(
             Take[][] takes,
             CrowdingSearch.Tokens tokens,
             BitSet possible,
             long[] taken,
             long[] demand,
-            IntUnaryOperator soleDriver) {
-        this.soleDriver = soleDriver;
+            IntFunction<int[]> drivers) {
+        this.drivers = drivers;
         this.takes = takes;
         this.tokens = tokens;
         this.possible = possible;
@@ -55,18 +60,26 @@ final class DemandBound {
 
     /** Groups by the place with the least demand, such as a part, and by the most overdrawn, such as a shared tool. */
     long of(int place) {
-        return bounds.computeIfAbsent(place, _ -> {
-            Map<Integer, Long> own = new HashMap<>();
-            Map<Integer, Long> inherited = new HashMap<>();
-            for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
-                long weight = weightOf(taker, place);
-                if (weight > 0) {
-                    own.put(taker, weight);
-                    inherited.merge(limiterOf(taker, place), weight, Long::sum);
-                }
+        return bounds.computeIfAbsent(
+                place,
+                _ -> IntStream.of(0, 1, Integer.MAX_VALUE)
+                        .mapToObj(mostDrivers -> weightsOn(place, mostDrivers))
+                        .distinct()
+                        .mapToLong(weights -> of(place, weights))
+                        .min()
+                        .orElseThrow());
+    }
+
+    /** Returns what each transition takes from a place, with those of its followers that have up to so many drivers. */
+    private Map<Integer, Long> weightsOn(int place, int mostDrivers) {
+        Map<Integer, Long> weights = new HashMap<>();
+        for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
+            long weight = weightOf(taker, place);
+            if (weight > 0) {
+                limitersOf(taker, place, mostDrivers).forEach(limiter -> weights.merge(limiter, weight, Long::sum));
             }
-            return own.equals(inherited) ? of(place, own) : Math.min(of(place, own), of(place, inherited));
-        });
+        }
+        return weights;
     }
 
     private long of(int place, Map<Integer, Long> weights) {
@@ -78,15 +91,22 @@ final class DemandBound {
                         Comparator.comparingDouble(need -> (double) supplyOf(need.place()) / demand[need.place()])));
     }
 
-    private int limiterOf(int taker, int place) {
-        int limiter = taker;
-        while (soleDriver.applyAsInt(limiter) != limiter) {
-            limiter = soleDriver.applyAsInt(limiter);
-            if (!overdrawnNeeds(limiter, place).isEmpty()) {
-                return limiter;
+    /** Returns the nearest causes of a taker that have rivals, if it cannot fire without one of them, and else the taker. */
+    private List<Integer> limitersOf(int taker, int place, int mostDrivers) {
+        List<Integer> limiters = new ArrayList<>();
+        Set<Integer> seen = new HashSet<>();
+        for (Queue<Integer> followers = new ArrayDeque<>(List.of(taker)); !followers.isEmpty(); ) {
+            int[] causes = drivers.apply(followers.remove());
+            if (causes.length == 0 || causes.length > mostDrivers) {
+                return List.of(taker);
+            }
+            for (int cause : causes) {
+                if (seen.add(cause)) {
+                    (overdrawnNeeds(cause, place).isEmpty() ? followers : limiters).add(cause);
+                }
             }
         }
-        return taker;
+        return limiters;
     }
 
     private long grouped(int place, Map<Integer, Long> weights, Comparator<Take> preference) {

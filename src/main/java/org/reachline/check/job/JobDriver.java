@@ -47,12 +47,15 @@ import org.reachline.states.encoding.PackedGraphs;
  * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
  */
 final class JobDriver implements Job {
-    /** A job that gives up seeks paths for this long, or for a part of the time limit that it has reached. */
+    /** A job that gives up seeks and replays paths for this long, or for a part of the time limit that it has reached. */
     private static final long LEAST_TRACING_MILLIS = 2_000;
 
     private static final int TIME_LIMIT_PER_TRACING = 10;
-    /** Past the time limit, the step at hand has this long, and so have the last search and the last replays. */
+    /** Past the time limit, work that may still give verdicts has this long: the step at hand, and the conclusion. */
     private static final Duration GRACE = Duration.ofSeconds(1);
+
+    /** The tracing leaves this much of its time to the last replays. They have it however late a busy node begins them. */
+    private static final Duration LEAST_FOR_REPLAYS = Duration.ofMillis(700);
 
     private final JobLabel label;
     private final ParsedModel parsed;
@@ -90,6 +93,9 @@ final class JobDriver implements Job {
     private volatile boolean cancelled;
     /** Tells whether the time limit and its grace have passed. */
     private volatile BooleanSupplier overdue = () -> false;
+
+    /** Tells whether the time limit has passed, and so has the one allowance for all that follows it. */
+    private volatile BooleanSupplier outOfTime = () -> false;
 
     /** It has ended its tasks, and waits only for the paths to what they had met. */
     private boolean givingUp;
@@ -152,13 +158,18 @@ final class JobDriver implements Job {
     private void limitTime(long millis, String error) {
         JobTimer.start(runner, label.millisLeftOf(millis), result, () -> {
             overdue = Interruption.after(GRACE);
+            outOfTime = Interruption.after(timeForPaths(millis));
             endBy(() -> {
                 Interruption.untilInterrupted(this::concludeIfCounted);
                 if (!result.isDone()) {
-                    giveUp(error, millis / TIME_LIMIT_PER_TRACING);
+                    giveUp(error, timeForPaths(millis).minus(LEAST_FOR_REPLAYS));
                 }
             });
         });
+    }
+
+    private static Duration timeForPaths(long limitMillis) {
+        return Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, limitMillis / TIME_LIMIT_PER_TRACING));
     }
 
     /** The last answer may have been taken in without a plan, if it waited behind a long step. */
@@ -214,7 +225,7 @@ final class JobDriver implements Job {
         if (!findings.isEmpty()) {
             finish(stopped(findings));
         } else if (error.isPresent()) {
-            giveUp(error.orElseThrow(), 0);
+            giveUp(error.orElseThrow(), timeForPaths(0));
         } else if (cover.isPresent()) {
             conclude(cover.orElseThrow());
             proceed();
@@ -224,7 +235,7 @@ final class JobDriver implements Job {
     }
 
     /** Ends the tasks under way, and then the job, once the paths to what they had met are found or out of time. */
-    private void giveUp(String error, long tracingMillis) {
+    private void giveUp(String error, Duration allowance) {
         if (givingUp) {
             return;
         }
@@ -232,12 +243,11 @@ final class JobDriver implements Job {
         if (followUps != null) {
             followUps.takeInterims(error);
             followUps.abandon(error);
-            finish(inGrace(this::complete));
+            finish(inTimeLeft(this::complete));
             return;
         }
 
         agenda.explainUndecidedClaims(error);
-        Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
         List<CompletableFuture<?>> traced = new ArrayList<>();
         for (PartRuns.PartRun task : underWay.all()) {
             Optional<Answer> interim = task.run().interim().filter(agenda::canTake);
@@ -288,17 +298,17 @@ final class JobDriver implements Job {
     private Result givenUp(String error) {
         List<Witness> findings = inGrace(this::lastFindings);
         if (failFast && !findings.isEmpty()) {
-            return inGrace(() -> stopped(findings));
+            return inTimeLeft(() -> stopped(findings));
         }
         if (tookInterim
                 && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover))
                         .orElse(false)) {
             requireNonNull(conclusion).addPaths(findings);
             requireNonNull(followUps).abandon(error);
-            return inGrace(this::complete);
+            return inTimeLeft(this::complete);
         }
         List<Counterexample> found =
-                List.copyOf(inGrace(() -> agenda.counterexamples(findings)).values());
+                List.copyOf(inTimeLeft(() -> agenda.counterexamples(findings)).values());
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, found);
     }
 
@@ -321,8 +331,16 @@ final class JobDriver implements Job {
     }
 
     private <T> T inGrace(Supplier<T> work) {
-        BooleanSupplier over = Interruption.after(GRACE);
-        return Interruption.call(() -> overdue.getAsBoolean() && over.getAsBoolean(), work);
+        return until(overdue, GRACE, work);
+    }
+
+    private <T> T inTimeLeft(Supplier<T> replays) {
+        return until(outOfTime, LEAST_FOR_REPLAYS, replays);
+    }
+
+    private static <T> T until(BooleanSupplier late, Duration least, Supplier<T> work) {
+        BooleanSupplier over = Interruption.after(least);
+        return Interruption.call(() -> late.getAsBoolean() && over.getAsBoolean(), work);
     }
 
     private void conclude(List<PartAnswer> answers) {

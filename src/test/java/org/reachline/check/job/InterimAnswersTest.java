@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
+import org.reachline.check.FakeExploration;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RunRole;
@@ -31,6 +32,7 @@ import org.reachline.explore.node.LocalExplorer;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Outcome;
@@ -39,9 +41,9 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.ExtremeModels;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -136,6 +138,30 @@ final class InterimAnswersTest {
                 assertThat(result.work().configurationsReused()).isZero();
             }
         }
+        ParsedModel parsed = ModelReader.parse(Models.sources(GRID));
+        byte[] task = CanonicalTask.of(Task.of(parsed.model())
+                        .withClaims(List.of(parsed.properties().getFirst().claim())))
+                .bytes();
+        try (Planner planner =
+                new Planner(new FolderStore(folder.resolve("store"), 1 << 30), new MemoryPool(1 << 28))) {
+            assertThat(planner.stored(task, few)).isEmpty();
+            assertThat(planner.hasKeptGraph(task)).isFalse();
+
+            // The same look finds the graph of a composition that has ended by itself.
+            byte[] whole =
+                    CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
+            CheckOptions keeping =
+                    new CheckOptions(true, CheckOptions.Method.COMPOSE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+            var _ = planner.start(
+                            whole,
+                            keeping,
+                            RunRole.forcedBy(keeping),
+                            LocalExplorer.group(1),
+                            _ -> new FakeExploration(1))
+                    .answer()
+                    .join();
+            assertThat(planner.hasKeptGraph(whole)).isTrue();
+        }
     }
 
     @ParameterizedTest
@@ -204,9 +230,6 @@ final class InterimAnswersTest {
 
     /** The last search and the last replays come after the tracing, so that cannot have all the time that a job may run over. */
     @Test
-    @KnownIssue(
-            because = "each stage past the limit has an allowance of its own",
-            failsWith = "this element did not: 2S")
     void theTracingAtTheLimitLeavesAPartOfItsTwoSecondsToTheReplays() {
         List<Duration> allowances = new CopyOnWriteArrayList<>();
         TaskRunner runner = new TaskRunner() {

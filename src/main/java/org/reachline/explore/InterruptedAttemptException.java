@@ -1,7 +1,9 @@
 package org.reachline.explore;
 
+import org.reachline.platform.failure.OrdinaryFault;
+
 /** An attempt ended with no answer, through no fault of its task: it was suspended, or lost a node, link or file. */
-public final class InterruptedAttemptException extends RuntimeException {
+public final class InterruptedAttemptException extends RuntimeException implements OrdinaryFault {
     private final boolean ofFile;
 
     public InterruptedAttemptException(String message) {

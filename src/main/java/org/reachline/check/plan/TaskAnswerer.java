@@ -95,7 +95,7 @@ final class TaskAnswerer {
                 return answer;
             });
         } catch (RuntimeException failure) {
-            noteIfDefect("a task", failure);
+            Defects.note("a task", failure);
             run.stopExploring();
             // A search that fails after its count does so to be tried again with more room, and so does any run with
             // claims left.
@@ -105,12 +105,6 @@ final class TaskAnswerer {
                             .filter(known -> known.source() != Source.EXPLORED
                                     && known.outcome().undecidedClaims() == 0))
                     .orElseThrow(() -> failure);
-        }
-    }
-
-    private static void noteIfDefect(String what, Throwable failure) {
-        if (!(Failures.cause(failure) instanceof InterruptedAttemptException)) {
-            Defects.note(what, failure);
         }
     }
 

@@ -24,6 +24,7 @@ public final class Defects {
     public static void note(String what, Throwable failure) {
         switch (Completions.unwrap(failure)) {
             case NoVerdictException _,
+                    OrdinaryFault _,
                     OutOfMemoryError _,
                     IOException _,
                     UncheckedIOException _,

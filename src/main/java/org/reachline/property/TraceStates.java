@@ -1,6 +1,9 @@
 package org.reachline.property;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Verdict;
 import org.reachline.semantics.interpreter.Interpreter;
@@ -42,15 +46,25 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
     /** The test gets the configuration of a move's source. */
     BitSet whereMove(BiPredicate<Integer, Move> wanted) {
         BitSet positions = new BitSet();
+        int[] sources = configurations();
+        for (int position = 0; position < last(); position++) {
+            positions.set(position, wanted.test(sources[position], moves.get(position)));
+        }
+        return positions;
+    }
+
+    /** Returns that of each move's source. */
+    private int[] configurations() {
+        int[] sources = new int[last()];
         int configuration = start.configuration();
         for (int position = 0; position < last(); position++) {
-            positions.set(position, wanted.test(configuration, moves.get(position)));
+            sources[position] = configuration;
             if (moves.get(position) instanceof Move.Reconfigure change) {
                 configuration =
                         interpreter.model().switches().get(change.switchIndex()).target();
             }
         }
-        return positions;
+        return sources;
     }
 
     BitSet atRest() {
@@ -60,15 +74,25 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
     /** Whether fairness leaves the path that repeats the loop for ever, or else ends with the trace. */
     boolean isFair(ClaimScope scope) {
         int from = hasLoop() ? loop : last();
-        return scope.rare().stream()
-                        .allMatch(steps -> whereMove(steps::isFiredBy).nextSetBit(from) < 0)
-                && scope.fair().stream()
-                        .allMatch(steps -> whereMove(steps::isFiredBy).nextSetBit(from) >= 0
-                                || where(state -> interpreter.canFire(
-                                                        state,
-                                                        steps.transitions().get(state.configuration())))
-                                                .nextSetBit(from)
-                                        < 0);
+        SetMultimap<Integer, Integer> fired = HashMultimap.create();
+        int[] sources = configurations();
+        for (int position = from; position < last(); position++) {
+            if (moves.get(position) instanceof Move.Fire step) {
+                fired.putAll(sources[position], step.transitions());
+            }
+        }
+        Predicate<Fires> recurs = steps -> fired.keySet().stream()
+                .anyMatch(configuration -> !Collections.disjoint(
+                        fired.get(configuration), steps.transitions().get(configuration)));
+        List<Fires> ignored = scope.fair().stream().filter(recurs.negate()).toList();
+        return scope.rare().stream().noneMatch(recurs)
+                && (ignored.isEmpty() || !canFireFrom(from, Fires.anyOf(ignored)));
+    }
+
+    private boolean canFireFrom(int position, Fires steps) {
+        return where(state -> interpreter.canFire(state, steps.transitions().get(state.configuration())))
+                        .nextSetBit(position)
+                >= 0;
     }
 
     /** Returns the state after some moves, or null if one of them is not possible. */

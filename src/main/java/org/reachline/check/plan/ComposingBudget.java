@@ -2,6 +2,7 @@ package org.reachline.check.plan;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -25,7 +26,7 @@ final class ComposingBudget implements Budget {
 
     private final PlannedRun run;
     private final CheckOptions options;
-    private final WorkClock clock = new WorkClock();
+    private final LongSupplier workedMillis;
     private final TraceAllowance traces;
     private volatile long moments;
     private volatile long countedStates = Long.MAX_VALUE;
@@ -34,6 +35,11 @@ final class ComposingBudget implements Budget {
     private volatile @Nullable ClaimAtHand judging;
 
     ComposingBudget(PlannedRun run, CheckOptions options, TraceAllowance traces) {
+        this(run, options, traces, new WorkClock()::millis);
+    }
+
+    ComposingBudget(PlannedRun run, CheckOptions options, TraceAllowance traces, LongSupplier workedMillis) {
+        this.workedMillis = workedMillis;
         this.traces = traces;
         this.run = run;
         this.options = options;
@@ -53,7 +59,8 @@ final class ComposingBudget implements Budget {
     Progress progress() {
         boolean all = allKnown;
         long states = states();
-        return new Progress(states, all ? 0 : 1, Progress.Phase.COMPOSING, clock.millis(), 1, 0).withJudging(judging);
+        return new Progress(states, all ? 0 : 1, Progress.Phase.COMPOSING, workedMillis.getAsLong(), 1, 0)
+                .withJudging(judging);
     }
 
     /** States beyond the limit do not count, since no search would go on to find them. */
@@ -67,13 +74,13 @@ final class ComposingBudget implements Budget {
         allKnown = nextPollHasAll;
         Interruption.awaitEndOfPause();
         run.throwIfCancelled();
-        if (traces.isSpent(clock.millis())) {
+        if (traces.isSpent(workedMillis.getAsLong())) {
             // The answer so far stands.
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up its search for traces");
         }
         if (options.method() == CheckOptions.Method.COMPOSE) {
-            requireHeadway(clock.millis(), states());
+            requireHeadway(workedMillis.getAsLong(), states());
         }
     }
 
@@ -88,7 +95,7 @@ final class ComposingBudget implements Budget {
         countedStates = soFar.states();
         run.showInterim(soFar);
         if (outcome.knowsTimeLocks() && run.shared.addedTo(outcome).undecidedClaims() == 0) {
-            traces.begin(clock.millis());
+            traces.begin(workedMillis.getAsLong());
         }
     }
 

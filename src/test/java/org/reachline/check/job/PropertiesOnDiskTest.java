@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
@@ -86,6 +87,24 @@ final class PropertiesOnDiskTest {
         assertThat(result.warnings()).singleElement().asString().contains("property idle holds only because");
     }
 
+    @Test
+    void whatIsReachableAndTheTimeLocksAreDecidedInTwoMegabytes() {
+        Result.Complete result = check(2 << 20, """
+                module Order { place todo = 30, done  anytime transition make : todo -> done }
+                module Loop { place start = 1, a, timer = 1  transition begin : start[1, inf] -> a
+                  transition spin : a -> a  transition ring : timer[2, inf] -> timer }
+                configuration A { instance a : Order  instance b : Order  instance c : Order  instance l : Loop }
+                allow no_standstill
+                property stops : EF deadlock  property runs : AG not deadlock  property few : AG a.done < 2
+                property fills : EF a.done == 30  property overflows : EF a.done == 31
+                """);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.failedProperties())
+                .extracting(PropertyResult::name)
+                .containsExactlyInAnyOrder("no_time_lock", "stops", "few", "overflows");
+    }
+
     private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {
         return result.properties().stream()
                 .filter(property -> property.name().equals(name))
@@ -107,8 +126,12 @@ final class PropertiesOnDiskTest {
                 configuration A { instance a : Order  instance b : Order  instance c : Order }
                 allow no_standstill
                 """ + properties;
+        return check(4 << 20, text);
+    }
+
+    private Result.Complete check(long memoryBytes, String text) {
         CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
-        try (LocalChecker checker = new LocalChecker(data, 1, 4 << 20)) {
+        try (LocalChecker checker = new LocalChecker(data, 1, memoryBytes)) {
             return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
                     .result()
                     .join();

@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.reachline.compose.Composer;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -26,6 +32,29 @@ class ComposingBudgetTest {
                 .hasMessageContaining("122 s");
         assertThatCode(() -> ComposingBudget.requireHeadway(3_600_000, 60_000_000_000L))
                 .doesNotThrowAnyException();
+    }
+
+    /** Each look at the clock takes a minute. */
+    @Test
+    void aSlowCompositionIsReallyEndedIfItIsForcedAndOnlyThen() {
+        Task task = Task.of(Models.parse(Models.PALLET_LOOP));
+        Function<CheckOptions.Method, Outcome> compose = method -> {
+            AtomicLong millis = new AtomicLong();
+            ComposingBudget budget = new ComposingBudget(
+                    Plans.idleRun(),
+                    new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000),
+                    new TraceAllowance(Long.MAX_VALUE),
+                    () -> millis.addAndGet(60_000));
+            return new Composer(Store.NONE, new MemoryPool(1 << 28))
+                    .compose(task, budget)
+                    .outcome();
+        };
+
+        assertThat(compose.apply(CheckOptions.Method.AUTO).shares().getFirst().states())
+                .isEqualTo(334_385);
+        assertThat(catchThrowable(() -> compose.apply(CheckOptions.Method.COMPOSE)))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("more slowly than exploration");
     }
 
     @Test

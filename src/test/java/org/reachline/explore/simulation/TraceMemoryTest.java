@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Failures;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Outcome;
@@ -45,6 +46,18 @@ class TraceMemoryTest {
 
         assertThat(outcome.missingPaths()).isZero();
         Outcomes.assertRight(task, outcome);
+    }
+
+    /** The job takes this answer once no attempt is left. */
+    @Test
+    void theVerdictStandsWithoutThePathIfEvenTheDiskGivesNoRoom() {
+        Exploration exploration = explore(true, true, false);
+        Outcome known = exploration.interim().orElseThrow();
+
+        assertThat(exploration.outcome()).isDone();
+        assertThat(known.complete()).isTrue();
+        assertThat(known.shares()).isEqualTo(PlainExplorer.explore(task).shares());
+        assertThat(known.missingPaths()).isOne();
     }
 
     @Test
@@ -126,10 +139,19 @@ class TraceMemoryTest {
     }
 
     private CompletableFuture<Outcome> outcome(boolean coordinatorFull, boolean lastResort) {
+        return explore(coordinatorFull, lastResort, true).outcome();
+    }
+
+    private Exploration explore(boolean coordinatorFull, boolean lastResort, boolean roomReturns) {
         long states = PlainExplorer.explore(task).work().exploredStates();
         // With this seed the search backwards begins at once.
         SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / 4 / states, 1);
         world.lastResort = lastResort;
+        if (!roomReturns) {
+            // A simulation's own limits would wait for that room for ever.
+            world.limits =
+                    new SearchLimits(1 << 10, 4, 4, 0, 1_000_000, SearchLimits.DEFAULT.freeSwaps(), 0, Long.MAX_VALUE);
+        }
         Exploration exploration = world.startCalmly(world.peers, List.of());
         MemoryAccount ballast =
                 new MemoryAccount(world.node(world.peers.getFirst()).memory());
@@ -137,12 +159,12 @@ class TraceMemoryTest {
                 () -> {
                     if (coordinatorFull && exploration.progress().phase() == Progress.Phase.TRACING) {
                         ballast.take(ballast.roomBytes());
-                    } else {
+                    } else if (roomReturns) {
                         ballast.close();
                     }
                     return exploration.outcome().isDone();
                 },
                 Duration.ofHours(1));
-        return exploration.outcome();
+        return exploration;
     }
 }

@@ -47,3 +47,4 @@ longest traces, each with the reason, and keeps its counts and verdicts. The for
 ## The case's script
 
 Without an argument, `run` breaks in its own set-up, since it gives its second cluster the folder of its first. `run result` and `run kills` both pass.
+It names a folder by the number of clusters that are up, and the first has been stopped by then. A copy that names it by the port passes as a whole.

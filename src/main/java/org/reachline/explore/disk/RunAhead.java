@@ -1,7 +1,5 @@
 package org.reachline.explore.disk;
 
-import org.reachline.explore.shard.SliceTree;
-import org.reachline.explore.shard.ShardMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +7,8 @@ import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.SliceTree;
 
 /**
  * Follows a narrow search onwards without loading any slice, and gathers the batches in which it crosses between two sides of
@@ -88,7 +88,9 @@ final class RunAhead implements AutoCloseable {
     }
 
     long states() {
-        return sides.stream().flatMapToLong(side -> LongStream.of(side.states())).sum();
+        return sides.stream()
+                .flatMapToLong(side -> LongStream.of(side.states()))
+                .sum();
     }
 
     long memoryBytes() {

@@ -89,7 +89,7 @@ public final class SpilledShards implements Shards {
     @Override
     public boolean settled() {
         return swapper.turn().isEmpty()
- && swapper.runAhead().isEmpty()
+                && swapper.runAhead().isEmpty()
                 && slices.unsorted.isEmpty()
                 && slices.all().stream().allMatch(slice -> slice.inbox.isEmpty());
     }
@@ -162,14 +162,18 @@ public final class SpilledShards implements Shards {
     /** A batch that is not yet taken in counts as one, and so does a run ahead. */
     @Override
     public long pendingMarkings() {
-        return slices.unsorted.size() + (swapper.runAhead().isPresent() ? 1 : 0)
+        return slices.unsorted.size()
+                + (swapper.runAhead().isPresent() ? 1 : 0)
                 + slices.all().stream().mapToLong(Slice::waitingWork).sum()
                 + swapper.turn().map(turn -> turn.tables.pendingMarkings()).orElse(0L);
     }
 
     @Override
     public long memoryBytes() {
-        return swapper.turn().map(turn -> turn.tables.memoryBytes()).or(() -> swapper.runAhead().map(RunAhead::memoryBytes)).orElse(0L);
+        return swapper.turn()
+                .map(turn -> turn.tables.memoryBytes())
+                .or(() -> swapper.runAhead().map(RunAhead::memoryBytes))
+                .orElse(0L);
     }
 
     @Override

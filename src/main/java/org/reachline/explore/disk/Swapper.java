@@ -1,13 +1,12 @@
 package org.reachline.explore.disk;
 
-import java.util.List;
-import org.reachline.explore.shard.ShardMap;
-import java.util.function.BooleanSupplier;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -186,8 +185,11 @@ final class Swapper implements AutoCloseable {
             budget.forgiveRetries();
         }
         if (expanding && !current.lastSent().isEmpty() && leanTurns.callForRunAfter(statesBefore, newStates)) {
-            SliceTree sides = slices.sides(current.slice, current.lastSent().getFirst().owner());
-            List<byte[]> starts = current.lastSent().stream().map(sent -> store.read(sent.batch())).toList();
+            SliceTree sides =
+                    slices.sides(current.slice, current.lastSent().getFirst().owner());
+            List<byte[]> starts = current.lastSent().stream()
+                    .map(sent -> store.read(sent.batch()))
+                    .toList();
             ahead = new RunAhead(starts, sides, newTables);
         }
         endTurn();

@@ -2,18 +2,15 @@ package org.reachline.explore.forward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StoreCursor;
 import org.reachline.explore.words.WordStore;
-import org.reachline.model.State;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
-import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.words.MoveLists;
 import org.reachline.states.words.WordGraph;
 

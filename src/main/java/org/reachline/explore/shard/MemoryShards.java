@@ -1,7 +1,5 @@
 package org.reachline.explore.shard;
 
-import org.reachline.model.State;
-
 /** Shards whose tables are in memory. An owner whose states are on disk uses such tables for one slice at a time. */
 public interface MemoryShards extends Shards {
     /**

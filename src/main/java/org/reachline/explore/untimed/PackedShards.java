@@ -16,7 +16,6 @@ import org.reachline.explore.shard.SliceTree;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.explore.untimed.table.VisitedSet;
-import org.reachline.model.State;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;

@@ -128,15 +128,16 @@ final class Evacuation {
         }
     }
 
-    /** A checkpoint needs the files of every member, so one full disk would leave a search without any. Other work saves none. */
+    /** Such a node must send all its checkpoints to others. Other work saves none. */
     private void moveOffFullDisk(WorkerHost host, Attempt attempt, long nowMillis) {
         if (attempt.guest || attempt.suspended() || attempt.progress.phase() != Progress.Phase.SEARCHING) {
             return;
         }
         if (!host.equals(attempt.coordinator()) && attempt.run.spread() == 0) {
             replace(host, attempt, nowMillis);
-        } else if (nowMillis - Math.max(attempt.startedMillis, attempt.savedMillis) >= attempt.checkpointMillis) {
-            attempts.interrupt(attempt, "the disk of node " + host.peer().name() + " is full");
+        } else {
+ LOG.warn("{} leaves node {}, whose disk is full", ActivityLog.nameOf(attempt), host.peer().name());
+ restart(attempt, true);
         }
     }
 

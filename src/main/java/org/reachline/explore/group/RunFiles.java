@@ -11,7 +11,7 @@ import org.reachline.platform.transport.Peer;
 
 /** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */
 public interface RunFiles {
-    /** Writes a file on this node, without syncing it. Fails with {@link NoVerdictException} if the disk is full. */
+    /** Writes a file on this node, without syncing it. If the disk refuses it, another node stands in for this one. It fails if none does. */
     CompletableFuture<Void> write(String name, byte[] bytes);
 
     /**

@@ -1,5 +1,7 @@
 package org.reachline.explore.node;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -32,6 +34,9 @@ final class CopiedFiles implements RunFiles {
     private final Executor disk;
     private final Executor syncs;
 
+ /** The files that this node's disk has refused, each with the nodes that took it instead. */
+ private final Map<String, List<Peer>> displaced = new ConcurrentHashMap<>();
+
     /** Syncs run apart, so that the reads and writes that workers wait for do not queue behind them. */
     CopiedFiles(
             String run,
@@ -52,12 +57,17 @@ final class CopiedFiles implements RunFiles {
 
     @Override
     public CompletableFuture<Void> write(String name, byte[] bytes) {
-        return CompletableFuture.runAsync(() -> folders.write(run, name, bytes), disk);
-    }
+        return CompletableFuture.runAsync(() -> folders.write(run, name, bytes), disk).exceptionallyCompose(refusal -> {
+ List<Peer> targets = keepers.orderBeside(transport.self(), List.of());
+ return targets.isEmpty() ? CompletableFuture.failedFuture(refusal)
+   : new Copying(name, bytes, List.of(), targets.iterator()).next().thenAccept(holders -> displaced.put(name, holders));
+ }); }
 
     @Override
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
-        CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
+        List<Peer> elsewhere = displaced.get(name);
+ if (elsewhere != null) { return secureDisplaced(name, elsewhere.reversed(), candidates); }
+ CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
         List<Peer> targets = keepers.order(candidates);
         if (targets.stream().allMatch(this::isSelf)) {
             return synced.thenApply(_ -> List.of(transport.self()));
@@ -67,10 +77,21 @@ final class CopiedFiles implements RunFiles {
                                 .orElseThrow(() -> new UncheckedIOException(new IOException(
                                         name + " was lost or damaged on this node's disk before it was copied"))),
                         disk)
-                .thenCompose(content -> new Copying(name, content, targets.iterator()).next());
+                .thenCompose(content -> new Copying(name, content, List.of(transport.self()), targets.iterator()).next());
     }
 
-    @Override
+    private CompletableFuture<List<Peer>> secureDisplaced(String name, List<Peer> holders, List<Peer> candidates) {
+ CompletableFuture<List<Peer>> copied = CompletableFuture.failedFuture(new IOException("this node's disk refused " + name + ", and no two others can take it"));
+ for (Peer holder : holders) {
+   List<Peer> targets = keepers.orderBeside(holder, candidates);
+   if (!targets.isEmpty()) {
+     copied = copied.exceptionallyCompose(_ -> read(name, holder).thenCompose(content -> new Copying(name, content.orElseThrow(), List.of(holder), targets.iterator()).next()));
+   }
+ }
+ return copied.thenApply(all -> { displaced.put(name, all); return all; });
+ }
+
+@Override
     public Optional<Peer> firstKeeper(List<Peer> candidates) {
         return keepers.order(candidates).stream().filter(peer -> !isSelf(peer)).findFirst();
     }
@@ -111,6 +132,7 @@ final class CopiedFiles implements RunFiles {
         for (Peer holder : holders) {
             if (isSelf(holder)) {
                 CompletableFuture.runAsync(() -> folders.delete(run, name), disk);
+ Optional.ofNullable(displaced.remove(name)).ifPresent(elsewhere -> delete(name, elsewhere));
             } else {
                 call(holder, Operation.DELETE, name, NOTHING);
             }
@@ -131,20 +153,24 @@ final class CopiedFiles implements RunFiles {
                 keepers.present(peer), Topic.SEGMENTS, Cbor.write(new Request(operation, run, name, content)), TIMEOUT);
     }
 
-    /** Offers one file to one node after another, until two that stay have it. */
+    /** Offers one file to one node after another, until one more that stays has it than had it at first. */
     private final class Copying {
         private static final int MOST_HOLDERS = 3;
 
         private final String name;
         private final byte[] content;
         private final Iterator<Peer> targets;
-        private final List<Peer> holders = new ArrayList<>(List.of(transport.self()));
-        private int staying = departure.hasBegun() ? 0 : 1;
+        private final List<Peer> holders;
+ private final int wanted;
+ private int staying;
 
-        Copying(String name, byte[] content, Iterator<Peer> targets) {
+        Copying(String name, byte[] content, List<Peer> first, Iterator<Peer> targets) {
             this.name = name;
             this.content = content;
             this.targets = targets;
+ holders = new ArrayList<>(first);
+ wanted = first.size() + 1;
+ staying = departure.hasBegun() && first.contains(transport.self()) ? 0 : first.size();
         }
 
         CompletableFuture<List<Peer>> next() {
@@ -161,10 +187,10 @@ final class CopiedFiles implements RunFiles {
                     .thenCompose(stays -> {
                         keepers.note(peer, stays);
                         staying += stays ? 1 : 0;
-                        if (staying < 2 && holders.size() < MOST_HOLDERS && targets.hasNext()) {
+                        if (staying < wanted && holders.size() < MOST_HOLDERS && targets.hasNext()) {
                             return next();
                         }
-                        return holders.size() > 1 ? held() : CompletableFuture.failedFuture(reply.exceptionNow());
+                        return holders.size() >= wanted ? held() : CompletableFuture.failedFuture(reply.exceptionNow());
                     });
         }
 

@@ -46,12 +46,7 @@ final class CopyChoice {
 
     /** This node comes last if its own disk is all that the cluster has left. */
     synchronized List<Peer> order(List<Peer> candidates) {
-        Set<Peer> all = new LinkedHashSet<>(candidates);
-        all.addAll(standIns);
-        failed.stream().filter(all::contains).forEach(peer -> {
-            all.remove(peer);
-            all.add(peer);
-        });
+        Set<Peer> all = withStandIns(candidates);
         List<Peer> keepers = new ArrayList<>(CopyTargets.among(self, List.copyOf(all)));
         if (!standIns.isEmpty()
                 && standIns.stream().allMatch(peer -> peer.machine().equals(self.machine()))) {
@@ -64,7 +59,17 @@ final class CopyChoice {
         return keepers.stream().distinct().toList();
     }
 
-    synchronized void note(Peer keeper, boolean keepsCopy) {
+    /** Does the same for a file that lies on another node, since this one could not write it. */
+ synchronized List<Peer> orderBeside(Peer holder, List<Peer> candidates) {
+   return CopyTargets.among(holder, List.copyOf(withStandIns(candidates))).stream().filter(peer -> !peer.name().equals(self.name())).toList();
+ }
+
+ private Set<Peer> withStandIns(List<Peer> candidates) {
+ Set<Peer> all = new LinkedHashSet<>(candidates); all.addAll(standIns); failed.stream().filter(all::contains).forEach(peer -> { all.remove(peer); all.add(peer); });
+ return all;
+ }
+
+synchronized void note(Peer keeper, boolean keepsCopy) {
         failed.remove(keeper);
         if (!keepsCopy) {
             failed.add(keeper);

@@ -94,7 +94,7 @@ final class FileSeries {
             }
         });
         List<Peer> keepers = secured.stream()
-                .flatMap(holders -> holders.stream().skip(1))
+                .flatMap(List::stream).filter(holder -> !holder.equals(session.environment().self()))
                 .distinct()
                 .toList();
         new Securing(count, atOnce, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());

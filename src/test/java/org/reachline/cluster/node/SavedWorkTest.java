@@ -84,6 +84,9 @@ class SavedWorkTest {
                 .findFirst()
                 .orElseThrow()
                 .freeDiskBytes = 0;
+ assertThat(cluster.time.runUntil(() -> cluster.attempts.getLast().group.members().stream().allMatch(life -> life.node().freeDiskBytes > 0), 60_000)).isTrue();
+
+ assertThat(cluster.attempts).filteredOn(later -> !later.equals(attempt)).allMatch(later -> later.resumedStates == attempt.progress().states());
 
         assertResumesAfterAPowerCut();
     }

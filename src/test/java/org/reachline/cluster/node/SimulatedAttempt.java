@@ -295,8 +295,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
             ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.DISK_FULL, "the disk is full"));
             return;
         }
-        if (group.members().stream().anyMatch(member -> member.node().freeDiskBytes == 0)) {
-            // A search in memory goes on without the checkpoint.
+        if (group.members().stream().anyMatch(member -> member.node().freeDiskBytes == 0) && simulation.nodes.stream().filter(node -> node.freeDiskBytes > 0).count() < 2) {
+ // A search in memory goes on without the checkpoint.
             return;
         }
         group.members()

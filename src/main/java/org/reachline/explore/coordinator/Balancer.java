@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.platform.transport.Peer;
+import java.util.function.ToLongFunction;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -227,7 +229,7 @@ final class Balancer {
     }
 
     /** Returns the next assignment, to some owners, unless the present one is about as good. */
-    Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos) {
+    Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos, ToLongFunction<Peer> roomBytes) {
         double utilisation = utilisation(busyNanos);
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
@@ -253,7 +255,7 @@ final class Balancer {
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1,
                     owners,
-                    new ShardMap(function, ShardDealer.dealEqually(owners, groupSize, present))));
+                    new ShardMap(function, ShardDealer.dealByRoom(owners, roomBytes, groupSize, present))));
         }
         boolean sameShards = Arrays.equals(division.function(), map.function());
         if (!sameShards) {

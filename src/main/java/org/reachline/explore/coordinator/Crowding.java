@@ -8,6 +8,6 @@ enum Crowding {
     /** Its states do not fit on few nodes, so it takes all members. */
     NEEDS_ALL_NODES,
 
-    /** It also gives each node an equal part of every group of shards. That is slower, but fills all alike. */
+    /** It also gives each node a part of every group of shards, by its memory. That is slower, but fills all alike. */
     NEEDS_EQUAL_PARTS
 }

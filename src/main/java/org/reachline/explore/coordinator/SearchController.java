@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.platform.transport.Peer;
+import org.reachline.explore.Assignment;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -113,7 +115,7 @@ final class SearchController {
             return stretches.orElseThrow().deal(owners);
         }
         if (crowding == Crowding.NEEDS_EQUAL_PARTS) {
-            return ShardDealer.dealEqually(parts.roster().ready());
+            return ShardDealer.dealByRoom(parts.roster().ready(), parts.roster()::roomBytes);
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         StateSpace space = session.space().under(from.encoding());
@@ -201,7 +203,8 @@ final class SearchController {
 
     /** A worker has run out of memory. Returns how the group could make room by itself, if it could. */
     Optional<Crowding> roomOnOtherNodes() {
-        long nodes = memberNodes();
+        List<Peer> group = memberNodes();
+ int nodes = group.size();
         Progress progress = parts.handle().progress();
         // Thin sets show no pending work, however wide their frontier is.
         if (nodes == 1 || (!balancer.canSpread() && parts.kept().graph().isEmpty() && progress.showsChain())) {
@@ -211,7 +214,7 @@ final class SearchController {
                 && SearchParty.nodesOf(balancer.current().owners()).size() < nodes) {
             return Optional.of(Crowding.NEEDS_ALL_NODES);
         }
-        double roomBytes = (double) nodes * session.environment().memory().surelyGrantedBytes();
+        double roomBytes = group.stream().mapToDouble(parts.roster()::roomBytes).sum();
         double fill = (double) progress.memoryBytes() / roomBytes;
         if (balancer.mayDealEqually() && fill < MOST_UNEVEN_FILL) {
             return Optional.of(Crowding.NEEDS_EQUAL_PARTS);
@@ -232,10 +235,9 @@ final class SearchController {
         return more;
     }
 
-    private long memberNodes() {
+    private List<Peer> memberNodes() {
         return parts.handle().members().stream()
-                .filter(member -> member.threads() > 0)
-                .count();
+                .filter(member -> member.threads() > 0).map(Assignment.Member::peer).toList();
     }
 
     private void observe(WaveReport status) {
@@ -332,7 +334,7 @@ final class SearchController {
                         status -> balancer.propose(
                                         wanted,
                                         status.notesOf(Note.Surveyed.class),
-                                        parts.ledger().busyNanos())
+                                        parts.ledger().busyNanos(), parts.roster()::roomBytes)
                                 .ifPresentOrElse(better -> move(better, this::search), this::search));
     }
 

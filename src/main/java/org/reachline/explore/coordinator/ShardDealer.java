@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -79,21 +80,26 @@ final class ShardDealer {
     }
 
     /**
-     * Gives each node an equal part of every group of shards, whatever its number of owners. That fills the nodes alike,
+     * Gives each node a part of every group of shards in proportion to its room, whatever its number of owners. That fills the nodes alike,
      * whichever groups come to hold the states.
      */
-    static short[] dealEqually(List<SearchParty> owners, int groupSize, short[] present) {
+    static short[] dealByRoom(List<SearchParty> owners, ToLongFunction<Peer> roomBytes, int groupSize, short[] present) {
         Map<Peer, List<Integer>> byNode = IntStream.range(0, owners.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
                         owner -> owners.get(owner).node(), LinkedHashMap::new, Collectors.toList()));
         List<List<Integer>> nodes = List.copyOf(byNode.values());
+ long[] bytes = byNode.keySet().stream().mapToLong(roomBytes).toArray();
+ int[] given = new int[bytes.length];
+ PriorityQueue<Integer> emptiest = new PriorityQueue<>(Comparator.<Integer>comparingDouble(node -> (given[node] + 1.0) / (double) bytes[node]).thenComparingInt(node -> node));
+ IntStream.range(0, bytes.length).forEach(emptiest::add);
         short[] dealt = new short[ShardMap.SHARDS];
         for (int first = 0; first < dealt.length; first += groupSize) {
             int[] room = new int[owners.size()];
             for (int shard = first; shard < first + groupSize; shard++) {
-                List<Integer> node = nodes.get(shard % nodes.size());
-                room[node.get(shard / nodes.size() % node.size())]++;
+                int node = emptiest.remove();
+ room[nodes.get(node).get(given[node]++ % nodes.get(node).size())]++;
+ emptiest.add(node);
             }
             for (int shard = first; shard < first + groupSize; shard++) {
                 dealt[shard] = present[shard] != NOBODY && room[present[shard]]-- > 0 ? present[shard] : NOBODY;
@@ -112,8 +118,8 @@ final class ShardDealer {
     }
 
     /** Does the same for shards that have no owner yet. They divide the markings by a hash of all their bits. */
-    static ShardMap dealEqually(List<SearchParty> owners) {
-        return new ShardMap(new byte[0], dealEqually(owners, 1, unowned()));
+    static ShardMap dealByRoom(List<SearchParty> owners, ToLongFunction<Peer> roomBytes) {
+        return new ShardMap(new byte[0], dealByRoom(owners, roomBytes, 1, unowned()));
     }
 
     private static short[] unowned() {

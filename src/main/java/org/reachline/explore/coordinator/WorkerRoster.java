@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.message.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,7 +27,8 @@ final class WorkerRoster {
     private final Waves waves;
     private final List<SearchParty> ready = new ArrayList<>();
     private final List<SearchParty> joining = new ArrayList<>();
-    private int nextNumber;
+    private final Map<Peer, Long> roomBytes = new HashMap<>();
+private int nextNumber;
     private byte[] encoding = {};
     private @Nullable Spill spill;
     private boolean maySpare;
@@ -39,7 +41,8 @@ final class WorkerRoster {
 
     /** Sets how the workers that will join hold their states. There is none at present. */
     void equip(byte[] newEncoding, @Nullable Spill newSpill, boolean maySpareThread) {
-        maySpare = maySpareThread;
+        roomBytes.clear();
+maySpare = maySpareThread;
         encoding = newEncoding;
         spill = newSpill;
     }
@@ -63,7 +66,10 @@ final class WorkerRoster {
         return List.copyOf(ready);
     }
 
-    boolean anyJoining() {
+    /** Returns the memory that a node had free for its workers. One that has had none is taken to be like this one. */
+ long roomBytes(Peer node) { return roomBytes.getOrDefault(node, session.environment().memory().surelyGrantedBytes()); }
+
+boolean anyJoining() {
         return !joining.isEmpty();
     }
 
@@ -91,7 +97,8 @@ final class WorkerRoster {
             }
         }
         joining.addAll(newcomers);
-        waves.send(newcomers, new WaveOrder.Join(session.plan(), encoding, spill), _ -> {
+        waves.send(newcomers, new WaveOrder.Join(session.plan(), encoding, spill), status -> {
+ status.notesOf(Note.Room.class).forEach(free -> roomBytes.merge(free.node(), free.bytes(), Math::max));
             joining.removeAll(new HashSet<>(newcomers));
             ready.addAll(newcomers);
             then.run();

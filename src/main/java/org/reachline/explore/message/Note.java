@@ -14,7 +14,10 @@ import org.reachline.states.part.PartName;
 /** Something that one worker tells the coordinator once, in its next report. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Note {
-    /** A goal was met. */
+    /** A worker has joined on a node that had so much memory free. */
+ record Room(Peer node, long bytes) implements Note {}
+
+/** A goal was met. */
     record Sighted(Sighting sighting) implements Note {}
 
     /** A worker's sample, and for how long it was busy with the work that the sample stands for. */

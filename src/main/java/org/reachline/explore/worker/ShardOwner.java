@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import org.reachline.platform.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -71,7 +72,9 @@ final class ShardOwner implements AutoCloseable {
         this.worker = worker;
         this.seat = seat;
         this.network = network;
-        shards = Tables.open(session, seat, join);
+        MemoryPool memory = session.environment().memory();
+ notes.add(new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes())));
+shards = Tables.open(session, seat, join);
         setsNeedRounds = session.space().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();

@@ -84,9 +84,9 @@ class ShardDealerTest {
                         Stream.of("a", "a", "a", "b", "c", "d"),
                         (node, number) -> new SearchParty((int) number, MemoryNetwork.peer(node)))
                 .toList();
-        short[] before = ShardDealer.dealEqually(owners.subList(0, 5)).owners();
+        short[] before = ShardDealer.dealByRoom(owners.subList(0, 5), _ -> 1).owners();
 
-        short[] after = ShardDealer.dealEqually(owners, GROUP, before);
+        short[] after = ShardDealer.dealByRoom(owners, _ -> 1, GROUP, before);
 
         for (int first = 0; first < ShardMap.SHARDS; first += GROUP) {
             assertThat(IntStream.range(first, first + GROUP)

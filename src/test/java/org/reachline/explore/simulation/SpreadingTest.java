@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -88,19 +89,11 @@ class SpreadingTest {
         Outcomes.assertRight(judged, exploration.outcome().join());
     }
 
-    @Test
-    @KnownIssue(
-            because = "all nodes get equal parts, whatever their memory",
-            failsWith = "out of memory: the limit of 1024 MiB is reached")
-    void aNodeWithLittleMemoryGetsFewStates() {
-        SearchSimulation world = newWorld(0, UnaryOperator.identity());
-        world.node(world.peers.getLast()).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10);
+    @ParameterizedTest @CsvSource({"0, 5", "0, 0", "1, 5", "2, 0", "3, 2", "4, 5", "5, 0", "6, 1"}) void aNodeWithLittleMemoryGetsFewStates(long seed, int small) { SearchSimulation world = newWorld(seed, UnaryOperator.identity());
+        world.node(world.peers.get(small)).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10);
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
-        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
-
-        assertThat(exploration.outcome()).isCompleted();
-    }
+        world.awaitRightOutcome(exploration); }
 
     private SearchSimulation newWorld(long seed, UnaryOperator<StateSpace> change) {
         long states = PlainExplorer.explore(task).work().exploredStates();

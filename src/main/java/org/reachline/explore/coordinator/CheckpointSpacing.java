@@ -1,10 +1,13 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * Says when a search's next checkpoint is due. A timed one holds every state, so large ones are further apart than the user asked.
  * A search on several nodes is the likeliest to lose one, so its cheap ones are closer. The first never is, since most searches end before it.
+ * After a fault, the next may come sooner than any of these times. So the search then saves after a second, and whenever it has run twice as long.
  * Used by the coordinator's thread.
  */
 final class CheckpointSpacing {
@@ -23,22 +26,29 @@ final class CheckpointSpacing {
     /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
     private static final int EBB = 2;
 
-    private final LongSupplier asked;
+    private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
+
+private final LongSupplier asked;
+ private final BooleanSupplier afterFault;
     private final long startNanos;
-    private long widestFrontier;
+    private long restoredNanos;
+private long widestFrontier;
     private boolean ebbing;
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
 
     /** The nanoseconds that are {@code asked} for change as jobs join the search and leave it. */
-    CheckpointSpacing(LongSupplier asked, long nowNanos) {
+    CheckpointSpacing(LongSupplier asked, BooleanSupplier afterFault, long nowNanos) {
         this.asked = asked;
-        startNanos = nowNanos;
+        this.afterFault = afterFault;
+startNanos = nowNanos;
+ restoredNanos = nowNanos;
         savedNanos = nowNanos;
     }
 
     void recordRestored(long nowNanos) {
+ restoredNanos = nowNanos;
         savedNanos = nowNanos;
     }
 
@@ -64,7 +74,10 @@ final class CheckpointSpacing {
      * @param spread whether its states are on several nodes
      */
     boolean isDue(boolean alone, boolean spread, long nowNanos) {
-        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread);
+        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread) || isDueAfterFault(savedNanos - restoredNanos, nowNanos);
+ }
+
+ private boolean isDueAfterFault(long intervalNanos, long nowNanos) { return afterFault.getAsBoolean() && sinceSavedNanos(nowNanos) >= Math.max(LEAST_NANOS_AFTER_FAULT, intervalNanos);
     }
 
     /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
@@ -86,7 +99,6 @@ final class CheckpointSpacing {
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
-    boolean isDueBeforeClaims(long nowNanos) {
-        return sinceSavedNanos(nowNanos) >= Math.max(asked.getAsLong(), SEARCHING_PER_SAVING * costNanos);
+    boolean isDueBeforeCount(boolean hasClaims, long nowNanos) { return isDueAfterFault(costNanos, nowNanos) || (hasClaims && sinceSavedNanos(nowNanos) >= Math.max(asked.getAsLong(), SEARCHING_PER_SAVING * costNanos));
     }
 }

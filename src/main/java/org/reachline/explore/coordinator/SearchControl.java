@@ -32,6 +32,7 @@ final class SearchControl implements Exploration {
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
     private volatile boolean suspending;
+ private volatile boolean faultsExpected;
     private volatile long checkpointMillis;
     private volatile ClaimSharing sharing = ClaimSharing.ALONE;
     private volatile boolean spareCore;
@@ -123,7 +124,9 @@ final class SearchControl implements Exploration {
         checkpointMillis = millis;
     }
 
-    @Override
+    @Override public void expectFaults() { faultsExpected = true; }
+
+@Override
     public void suspend() {
         suspending = true;
     }
@@ -153,7 +156,9 @@ final class SearchControl implements Exploration {
         return TimeUnit.MILLISECONDS.toNanos(checkpointMillis);
     }
 
-    boolean suspending() {
+    boolean expectsFaults() { return faultsExpected; }
+
+boolean suspending() {
         return suspending;
     }
 

@@ -102,7 +102,7 @@ final class SearchController {
         poller = new Poller(
                 session, parts.waves(), parts.roster(), parts.ledger(), () -> team.threads(phase), this::observe);
         startNanos = session.nanoTime();
-        spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, startNanos);
+        spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, parts.handle()::expectsFaults, startNanos);
     }
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
@@ -429,15 +429,13 @@ final class SearchController {
         poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
-    private boolean savesBeforeClaims() {
-        return !session.space().task().claims().isEmpty()
-                && !savedAtEnd
+    private boolean savesBeforeCount() { return !savedAtEnd
                 && !parts.checkpoints().busy()
-                && spacing.isDueBeforeClaims(session.nanoTime());
+                && spacing.isDueBeforeCount(!session.space().task().claims().isEmpty(), session.nanoTime());
     }
 
     private void beginCounting() {
-        if (savesBeforeClaims()) {
+        if (savesBeforeCount()) {
             savedAtEnd = true;
             save();
         } else if (options.keepGraph() || parts.kept().isLost()) {

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 class CheckpointSpacingTest {
     private static final long SECOND = 1_000_000_000;
 
+ private boolean afterFault;
+
     @Test
     void cheapCheckpointsOfAGroupStayClose() {
         assertThat(savedSeconds(true, 12, _ -> SECOND / 10)).containsExactly(4L, 6L, 8L, 10L, 12L);
@@ -25,8 +27,14 @@ class CheckpointSpacingTest {
         assertThat(savedSeconds(false, 200, age -> age / 25)).containsExactly(4L, 8L, 24L, 72L);
     }
 
-    private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
-        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, 0);
+    @Test
+ void afterAFaultTheyBeginAtOnceAndRiskHalfOfTheNewWorkWhateverTheyCost() {
+ afterFault = true;
+
+ assertThat(savedSeconds(false, 100, _ -> 10 * SECOND)).containsExactly(1L, 2L, 4L, 8L, 16L, 32L, 64L); }
+
+private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {
             if (spacing.isDue(false, spread, now)) {

@@ -201,7 +201,7 @@ final class Attempt {
 
     void tellVerdicts(Sightings others) {
         RaceTerms race = run.task.spec.race();
-        if (others.interim() != null && race != null && race.claims() > 0) {
+        if (others.interim() != null && (race == null || race.claims() > 0)) {
             toldVerdicts = true;
             coordinator.send(new LeaderOrder.Settled(number, others.interim()));
         }

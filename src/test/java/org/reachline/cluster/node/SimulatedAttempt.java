@@ -1,5 +1,8 @@
 package org.reachline.cluster.node;
 
+import org.reachline.model.task.Verdict;
+import org.reachline.check.Answer;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -50,7 +53,10 @@ final class SimulatedAttempt implements Engine.Coordinator {
     /** The lost nodes that it was told of. */
     final List<Peer> lostLeavers = new ArrayList<>();
 
-    private final boolean raced;
+    Optional<Answer> interim = Optional.empty();
+ final List<Verdict> toldVerdicts = new ArrayList<>();
+
+private final boolean raced;
     private final long composeMillis;
     private final Simulation simulation;
     private final SimulatedNode.Life coordinator;
@@ -175,7 +181,11 @@ final class SimulatedAttempt implements Engine.Coordinator {
         checkpointMillis = millis;
     }
 
-    @Override
+    @Override public Optional<Answer> interim() { return interim; }
+
+@Override public void takeVerdicts(Packed told) { toldVerdicts.addAll(told.unpack(Answer.class).outcome().verdicts()); }
+
+@Override
     public void suspend() {
         suspending = true;
     }

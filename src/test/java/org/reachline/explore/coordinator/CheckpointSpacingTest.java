@@ -33,7 +33,7 @@ class CheckpointSpacingTest {
 
  assertThat(savedSeconds(false, 100, _ -> 10 * SECOND)).containsExactly(1L, 2L, 4L, 8L, 16L, 32L, 64L); }
 
-private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
+private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {

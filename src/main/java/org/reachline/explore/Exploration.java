@@ -80,8 +80,8 @@ public interface Exploration {
     /** Changes the time between checkpoints that its options ask for. */
     default void checkpointEvery(long millis) {}
 
-/** Says that a fault has ended an earlier attempt, so that this one should save early. */
- default void expectFaults() {}
+    /** Says that a fault has ended an earlier attempt, so that this one should save early. */
+    default void expectFaults() {}
 
     /** Commits a checkpoint and then ends the attempt as interrupted, so that another group can take over. */
     void suspend();

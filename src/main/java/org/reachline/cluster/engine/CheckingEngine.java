@@ -49,7 +49,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         planner = new Planner(store, memory);
         explorer = new NodeExplorer(
                 transport,
-                folder.resolve("checkpoints"),
+                folder.resolve(DiskWatch.CHECKPOINTS),
                 memory,
                 new TaskSpaces(),
                 new WholeGraphs(new PartStore(store)),

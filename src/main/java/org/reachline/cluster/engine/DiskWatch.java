@@ -13,9 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.platform.concurrent.SchedulingThread;
+import org.reachline.platform.store.DurableFiles;
 
 /** Looks at a node's disk on a thread of its own, so that a slow disk cannot delay heartbeats. Thread-safe. */
 final class DiskWatch implements AutoCloseable {
+    static final String CHECKPOINTS = "checkpoints";
+
     private static final long PERIOD_MILLIS = 2_000;
     private static final int PROBE_BYTES = 4_096;
 
@@ -74,10 +77,14 @@ final class DiskWatch implements AutoCloseable {
         lookingSinceNanos = OptionalLong.empty();
     }
 
+    /** Does what a checkpoint does, and where. A write alone reaches only the page cache. */
     private long probe() {
         try {
-            Files.delete(Files.write(folder.resolve("probe"), new byte[PROBE_BYTES]));
-            return folder.toFile().getUsableSpace();
+            Path probed = Files.exists(folder.resolve(CHECKPOINTS)) ? folder.resolve(CHECKPOINTS) : folder;
+            Path file = Files.write(probed.resolve("probe"), new byte[PROBE_BYTES]);
+            DurableFiles.sync(file);
+            Files.delete(file);
+            return probed.toFile().getUsableSpace();
         } catch (IOException unwritable) {
             return 0;
         }

@@ -55,8 +55,10 @@ public final class PlannedAttempt implements Engine.Coordinator {
                     spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill)));
             return exploration.join();
         });
-        if (attempt.afterFailure() && !local) { var _ = exploration.thenAccept(Exploration::expectFaults); }
-var _ = run.answer()
+        if (attempt.afterFailure() && !local) {
+            var _ = exploration.thenAccept(Exploration::expectFaults);
+        }
+        var _ = run.answer()
                 .thenApply(this::answered)
                 .exceptionally(this::failed)
                 .thenAccept(ending::complete);

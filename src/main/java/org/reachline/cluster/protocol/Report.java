@@ -33,10 +33,14 @@ public sealed interface Report extends SessionMessage {
     }
 
     /** An earlier leader has told a job this of a task that it still asks for. */
- record Recall(DriverId driver, String run, Sightings sightings) implements OfJob {
- @Override public int cargoBytes() { return sightings.size(); } }
+    record Recall(DriverId driver, String run, Sightings sightings) implements OfJob {
+        @Override
+        public int cargoBytes() {
+            return sightings.size();
+        }
+    }
 
-/** A job cannot end without this answer. */
+    /** A job cannot end without this answer. */
     record Confirm(DriverId driver, String run) implements OfJob {}
 
     /** A job no longer needs this answer. */

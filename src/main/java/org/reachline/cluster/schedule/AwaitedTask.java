@@ -125,7 +125,11 @@ final class AwaitedTask {
 
     /** Passes on what a run has met to the jobs, and what it has judged to the other runs. */
     void sighted(Run finder, Sightings latest) {
- if (finder.sightings != null && latest.interim() != null && latest.undecidedClaims() < finder.sightings.undecidedClaims()) { finder.suspicion.progressed(); }
+        if (finder.sightings != null
+                && latest.interim() != null
+                && latest.undecidedClaims() < finder.sightings.undecidedClaims()) {
+            finder.suspicion.progressed();
+        }
         finder.sightings = finder.sightings == null ? latest : finder.sightings.orMore(latest);
         sightings = sightings == null ? latest : sightings.orMore(latest);
         waiters.forEach(this::tellSightings);

@@ -136,8 +136,12 @@ final class Evacuation {
         if (!host.equals(attempt.coordinator()) && attempt.run.spread() == 0) {
             replace(host, attempt, nowMillis);
         } else {
- LOG.warn("{} leaves node {}, whose disk is full", ActivityLog.nameOf(attempt), host.peer().name());
- restart(attempt, true);
+            LOG.warn(
+                    "{} leaves node {}, whose disk is full",
+                    ActivityLog.nameOf(attempt),
+                    host.peer().name());
+            attempt.run.retries.escaped();
+            restart(attempt, true);
         }
     }
 

@@ -71,6 +71,11 @@ final class RetryPolicy {
         mostSavedStates = savedStates;
     }
 
+    /** Records a fault that has cost no work. The next attempt is placed as after any other. */
+    void escaped() {
+        failures++;
+    }
+
     /** Records a checkpoint, and tells whether it holds more than any before it. */
     boolean checkpointed(long states) {
         boolean further = states > mostSavedStates;

@@ -346,8 +346,10 @@ public final class Scheduler {
                 replies.find(job, ask.task().run())
                         .or(() -> overlap(job, ask.task()))
                         .ifPresentOrElse(job::reply, () -> await(job, ask.task()));
-            case Report.Recall recall -> runs.find(recall.run()).ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
-case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
+            case Report.Recall recall ->
+                runs.find(recall.run())
+                        .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
+            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());

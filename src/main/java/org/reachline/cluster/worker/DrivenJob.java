@@ -95,8 +95,12 @@ final class DrivenJob implements Engine.TaskRequests {
     void repeat() {
         reports.accept(new Report.Driving(id));
         open.values().forEach(request -> reports.accept(new Report.Ask(id, request.task())));
-        sighted.forEach((run, sightings) -> { if (open.containsKey(run)) { reports.accept(new Report.Recall(id, run, sightings)); } });
-confirmed.forEach(run -> reports.accept(new Report.Confirm(id, run)));
+        sighted.forEach((run, sightings) -> {
+            if (open.containsKey(run)) {
+                reports.accept(new Report.Recall(id, run, sightings));
+            }
+        });
+        confirmed.forEach(run -> reports.accept(new Report.Confirm(id, run)));
         ended.ifPresent(reports);
     }
 

@@ -1,13 +1,12 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.platform.transport.Peer;
-import java.util.function.ToLongFunction;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
@@ -20,6 +19,7 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -229,7 +229,8 @@ final class Balancer {
     }
 
     /** Returns the next assignment, to some owners, unless the present one is about as good. */
-    Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos, ToLongFunction<Peer> roomBytes) {
+    Optional<WaveOrder.Assign> propose(
+            List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos, ToLongFunction<Peer> roomBytes) {
         double utilisation = utilisation(busyNanos);
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;

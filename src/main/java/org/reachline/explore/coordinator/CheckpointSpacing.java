@@ -1,7 +1,7 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,11 +28,11 @@ final class CheckpointSpacing {
 
     private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
 
-private final LongSupplier asked;
- private final BooleanSupplier afterFault;
+    private final LongSupplier asked;
+    private final BooleanSupplier afterFault;
     private final long startNanos;
     private long restoredNanos;
-private long widestFrontier;
+    private long widestFrontier;
     private boolean ebbing;
     private long savedNanos;
     private long costNanos;
@@ -42,13 +42,13 @@ private long widestFrontier;
     CheckpointSpacing(LongSupplier asked, BooleanSupplier afterFault, long nowNanos) {
         this.asked = asked;
         this.afterFault = afterFault;
-startNanos = nowNanos;
- restoredNanos = nowNanos;
+        startNanos = nowNanos;
+        restoredNanos = nowNanos;
         savedNanos = nowNanos;
     }
 
     void recordRestored(long nowNanos) {
- restoredNanos = nowNanos;
+        restoredNanos = nowNanos;
         savedNanos = nowNanos;
     }
 
@@ -74,10 +74,13 @@ startNanos = nowNanos;
      * @param spread whether its states are on several nodes
      */
     boolean isDue(boolean alone, boolean spread, long nowNanos) {
-        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread) || isDueAfterFault(savedNanos - restoredNanos, nowNanos);
- }
+        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread)
+                || isDueAfterFault(savedNanos - restoredNanos, nowNanos);
+    }
 
- private boolean isDueAfterFault(long intervalNanos, long nowNanos) { return afterFault.getAsBoolean() && sinceSavedNanos(nowNanos) >= Math.max(LEAST_NANOS_AFTER_FAULT, intervalNanos);
+    private boolean isDueAfterFault(long intervalNanos, long nowNanos) {
+        return afterFault.getAsBoolean()
+                && sinceSavedNanos(nowNanos) >= Math.max(LEAST_NANOS_AFTER_FAULT, intervalNanos);
     }
 
     /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
@@ -99,6 +102,9 @@ startNanos = nowNanos;
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
-    boolean isDueBeforeCount(boolean hasClaims, long nowNanos) { return isDueAfterFault(costNanos, nowNanos) || (hasClaims && sinceSavedNanos(nowNanos) >= Math.max(asked.getAsLong(), SEARCHING_PER_SAVING * costNanos));
+    boolean isDueBeforeCount(boolean hasClaims, long nowNanos) {
+        return isDueAfterFault(costNanos, nowNanos)
+                || (hasClaims
+                        && sinceSavedNanos(nowNanos) >= Math.max(asked.getAsLong(), SEARCHING_PER_SAVING * costNanos));
     }
 }

@@ -32,7 +32,7 @@ final class SearchControl implements Exploration {
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
     private volatile boolean suspending;
- private volatile boolean faultsExpected;
+    private volatile boolean faultsExpected;
     private volatile long checkpointMillis;
     private volatile ClaimSharing sharing = ClaimSharing.ALONE;
     private volatile boolean spareCore;
@@ -124,9 +124,12 @@ final class SearchControl implements Exploration {
         checkpointMillis = millis;
     }
 
-    @Override public void expectFaults() { faultsExpected = true; }
+    @Override
+    public void expectFaults() {
+        faultsExpected = true;
+    }
 
-@Override
+    @Override
     public void suspend() {
         suspending = true;
     }
@@ -156,9 +159,11 @@ final class SearchControl implements Exploration {
         return TimeUnit.MILLISECONDS.toNanos(checkpointMillis);
     }
 
-    boolean expectsFaults() { return faultsExpected; }
+    boolean expectsFaults() {
+        return faultsExpected;
+    }
 
-boolean suspending() {
+    boolean suspending() {
         return suspending;
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.platform.transport.Peer;
-import org.reachline.explore.Assignment;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -11,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
@@ -27,6 +26,7 @@ import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
 import org.reachline.states.part.GraphManifest;
 import org.slf4j.LoggerFactory;
 
@@ -204,7 +204,7 @@ final class SearchController {
     /** A worker has run out of memory. Returns how the group could make room by itself, if it could. */
     Optional<Crowding> roomOnOtherNodes() {
         List<Peer> group = memberNodes();
- int nodes = group.size();
+        int nodes = group.size();
         Progress progress = parts.handle().progress();
         // Thin sets show no pending work, however wide their frontier is.
         if (nodes == 1 || (!balancer.canSpread() && parts.kept().graph().isEmpty() && progress.showsChain())) {
@@ -237,7 +237,9 @@ final class SearchController {
 
     private List<Peer> memberNodes() {
         return parts.handle().members().stream()
-                .filter(member -> member.threads() > 0).map(Assignment.Member::peer).toList();
+                .filter(member -> member.threads() > 0)
+                .map(Assignment.Member::peer)
+                .toList();
     }
 
     private void observe(WaveReport status) {
@@ -334,7 +336,8 @@ final class SearchController {
                         status -> balancer.propose(
                                         wanted,
                                         status.notesOf(Note.Surveyed.class),
-                                        parts.ledger().busyNanos(), parts.roster()::roomBytes)
+                                        parts.ledger().busyNanos(),
+                                        parts.roster()::roomBytes)
                                 .ifPresentOrElse(better -> move(better, this::search), this::search));
     }
 
@@ -429,7 +432,8 @@ final class SearchController {
         poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
-    private boolean savesBeforeCount() { return !savedAtEnd
+    private boolean savesBeforeCount() {
+        return !savedAtEnd
                 && !parts.checkpoints().busy()
                 && spacing.isDueBeforeCount(!session.space().task().claims().isEmpty(), session.nanoTime());
     }

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,23 +83,26 @@ final class ShardDealer {
      * Gives each node a part of every group of shards in proportion to its room, whatever its number of owners. That fills the nodes alike,
      * whichever groups come to hold the states.
      */
-    static short[] dealByRoom(List<SearchParty> owners, ToLongFunction<Peer> roomBytes, int groupSize, short[] present) {
+    static short[] dealByRoom(
+            List<SearchParty> owners, ToLongFunction<Peer> roomBytes, int groupSize, short[] present) {
         Map<Peer, List<Integer>> byNode = IntStream.range(0, owners.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
                         owner -> owners.get(owner).node(), LinkedHashMap::new, Collectors.toList()));
         List<List<Integer>> nodes = List.copyOf(byNode.values());
- long[] bytes = byNode.keySet().stream().mapToLong(roomBytes).toArray();
- int[] given = new int[bytes.length];
- PriorityQueue<Integer> emptiest = new PriorityQueue<>(Comparator.<Integer>comparingDouble(node -> (given[node] + 1.0) / (double) bytes[node]).thenComparingInt(node -> node));
- IntStream.range(0, bytes.length).forEach(emptiest::add);
+        long[] bytes = byNode.keySet().stream().mapToLong(roomBytes).toArray();
+        int[] given = new int[bytes.length];
+        PriorityQueue<Integer> emptiest = new PriorityQueue<>(
+                Comparator.<Integer>comparingDouble(node -> (given[node] + 1.0) / (double) bytes[node])
+                        .thenComparingInt(node -> node));
+        IntStream.range(0, bytes.length).forEach(emptiest::add);
         short[] dealt = new short[ShardMap.SHARDS];
         for (int first = 0; first < dealt.length; first += groupSize) {
             int[] room = new int[owners.size()];
             for (int shard = first; shard < first + groupSize; shard++) {
                 int node = emptiest.remove();
- room[nodes.get(node).get(given[node]++ % nodes.get(node).size())]++;
- emptiest.add(node);
+                room[nodes.get(node).get(given[node]++ % nodes.get(node).size())]++;
+                emptiest.add(node);
             }
             for (int shard = first; shard < first + groupSize; shard++) {
                 dealt[shard] = present[shard] != NOBODY && room[present[shard]]-- > 0 ? present[shard] : NOBODY;

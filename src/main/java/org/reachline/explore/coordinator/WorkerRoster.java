@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.message.Note;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.Spill;
 import org.reachline.explore.message.WaveOrder;
@@ -28,7 +28,7 @@ final class WorkerRoster {
     private final List<SearchParty> ready = new ArrayList<>();
     private final List<SearchParty> joining = new ArrayList<>();
     private final Map<Peer, Long> roomBytes = new HashMap<>();
-private int nextNumber;
+    private int nextNumber;
     private byte[] encoding = {};
     private @Nullable Spill spill;
     private boolean maySpare;
@@ -42,7 +42,7 @@ private int nextNumber;
     /** Sets how the workers that will join hold their states. There is none at present. */
     void equip(byte[] newEncoding, @Nullable Spill newSpill, boolean maySpareThread) {
         roomBytes.clear();
-maySpare = maySpareThread;
+        maySpare = maySpareThread;
         encoding = newEncoding;
         spill = newSpill;
     }
@@ -67,9 +67,11 @@ maySpare = maySpareThread;
     }
 
     /** Returns the memory that a node had free for its workers. One that has had none is taken to be like this one. */
- long roomBytes(Peer node) { return roomBytes.getOrDefault(node, session.environment().memory().surelyGrantedBytes()); }
+    long roomBytes(Peer node) {
+        return roomBytes.getOrDefault(node, session.environment().memory().surelyGrantedBytes());
+    }
 
-boolean anyJoining() {
+    boolean anyJoining() {
         return !joining.isEmpty();
     }
 
@@ -98,7 +100,7 @@ boolean anyJoining() {
         }
         joining.addAll(newcomers);
         waves.send(newcomers, new WaveOrder.Join(session.plan(), encoding, spill), status -> {
- status.notesOf(Note.Room.class).forEach(free -> roomBytes.merge(free.node(), free.bytes(), Math::max));
+            status.notesOf(Note.Room.class).forEach(free -> roomBytes.merge(free.node(), free.bytes(), Math::max));
             joining.removeAll(new HashSet<>(newcomers));
             ready.addAll(newcomers);
             then.run();

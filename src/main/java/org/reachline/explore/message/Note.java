@@ -15,9 +15,9 @@ import org.reachline.states.part.PartName;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Note {
     /** A worker has joined on a node that had so much memory free. */
- record Room(Peer node, long bytes) implements Note {}
+    record Room(Peer node, long bytes) implements Note {}
 
-/** A goal was met. */
+    /** A goal was met. */
     record Sighted(Sighting sighting) implements Note {}
 
     /** A worker's sample, and for how long it was busy with the work that the sample stands for. */

@@ -1,7 +1,5 @@
 package org.reachline.explore.node;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -9,8 +7,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Inventory;
@@ -34,8 +34,8 @@ final class CopiedFiles implements RunFiles {
     private final Executor disk;
     private final Executor syncs;
 
- /** The files that this node's disk has refused, each with the nodes that took it instead. */
- private final Map<String, List<Peer>> displaced = new ConcurrentHashMap<>();
+    /** The files that this node's disk has refused, each with the nodes that took it instead. */
+    private final Map<String, List<Peer>> displaced = new ConcurrentHashMap<>();
 
     /** Syncs run apart, so that the reads and writes that workers wait for do not queue behind them. */
     CopiedFiles(
@@ -57,41 +57,58 @@ final class CopiedFiles implements RunFiles {
 
     @Override
     public CompletableFuture<Void> write(String name, byte[] bytes) {
-        return CompletableFuture.runAsync(() -> folders.write(run, name, bytes), disk).exceptionallyCompose(refusal -> {
- List<Peer> targets = keepers.orderBeside(transport.self(), List.of());
- return targets.isEmpty() ? CompletableFuture.failedFuture(refusal)
-   : new Copying(name, bytes, List.of(), targets.iterator()).next().thenAccept(holders -> displaced.put(name, holders));
- }); }
+        return CompletableFuture.runAsync(() -> folders.write(run, name, bytes), disk)
+                .exceptionallyCompose(refusal -> displace(name, bytes, refusal));
+    }
+
+    private CompletableFuture<Void> displace(String name, byte[] bytes, Throwable refusal) {
+        List<Peer> targets = keepers.orderBeside(transport.self(), List.of());
+        return targets.isEmpty()
+                ? CompletableFuture.failedFuture(refusal)
+                : new Copying(name, bytes, List.of(), targets.iterator())
+                        .next()
+                        .thenAccept(holders -> displaced.put(name, holders));
+    }
 
     @Override
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
         List<Peer> elsewhere = displaced.get(name);
- if (elsewhere != null) { return secureDisplaced(name, elsewhere.reversed(), candidates); }
- CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
+        if (elsewhere != null) {
+            return secureDisplaced(name, elsewhere.reversed(), candidates);
+        }
+        CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
         List<Peer> targets = keepers.order(candidates);
         if (targets.stream().allMatch(this::isSelf)) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
-        return synced.thenApplyAsync(
-                        _ -> folders.read(run, name)
+        return synced.handleAsync(
+                        (_, _) -> folders.read(run, name)
                                 .orElseThrow(() -> new UncheckedIOException(new IOException(
                                         name + " was lost or damaged on this node's disk before it was copied"))),
                         disk)
-                .thenCompose(content -> new Copying(name, content, List.of(transport.self()), targets.iterator()).next());
+                .thenCompose(content -> synced.isCompletedExceptionally()
+                        ? displace(name, content, synced.exceptionNow()).thenCompose(_ -> secure(name, candidates))
+                        : new Copying(name, content, List.of(transport.self()), targets.iterator()).next());
     }
 
     private CompletableFuture<List<Peer>> secureDisplaced(String name, List<Peer> holders, List<Peer> candidates) {
- CompletableFuture<List<Peer>> copied = CompletableFuture.failedFuture(new IOException("this node's disk refused " + name + ", and no two others can take it"));
- for (Peer holder : holders) {
-   List<Peer> targets = keepers.orderBeside(holder, candidates);
-   if (!targets.isEmpty()) {
-     copied = copied.exceptionallyCompose(_ -> read(name, holder).thenCompose(content -> new Copying(name, content.orElseThrow(), List.of(holder), targets.iterator()).next()));
-   }
- }
- return copied.thenApply(all -> { displaced.put(name, all); return all; });
- }
+        CompletableFuture<List<Peer>> copied = CompletableFuture.failedFuture(
+                new IOException("this node's disk refused " + name + ", and no two others can take it"));
+        for (Peer holder : holders) {
+            List<Peer> targets = keepers.orderBeside(holder, candidates);
+            if (!targets.isEmpty()) {
+                copied = copied.exceptionallyCompose(_ -> read(name, holder)
+                        .thenCompose(content ->
+                                new Copying(name, content.orElseThrow(), List.of(holder), targets.iterator()).next()));
+            }
+        }
+        return copied.thenApply(all -> {
+            displaced.put(name, all);
+            return all;
+        });
+    }
 
-@Override
+    @Override
     public Optional<Peer> firstKeeper(List<Peer> candidates) {
         return keepers.order(candidates).stream().filter(peer -> !isSelf(peer)).findFirst();
     }
@@ -132,7 +149,7 @@ final class CopiedFiles implements RunFiles {
         for (Peer holder : holders) {
             if (isSelf(holder)) {
                 CompletableFuture.runAsync(() -> folders.delete(run, name), disk);
- Optional.ofNullable(displaced.remove(name)).ifPresent(elsewhere -> delete(name, elsewhere));
+                Optional.ofNullable(displaced.remove(name)).ifPresent(elsewhere -> delete(name, elsewhere));
             } else {
                 call(holder, Operation.DELETE, name, NOTHING);
             }
@@ -161,16 +178,16 @@ final class CopiedFiles implements RunFiles {
         private final byte[] content;
         private final Iterator<Peer> targets;
         private final List<Peer> holders;
- private final int wanted;
- private int staying;
+        private final int wanted;
+        private int staying;
 
         Copying(String name, byte[] content, List<Peer> first, Iterator<Peer> targets) {
             this.name = name;
             this.content = content;
             this.targets = targets;
- holders = new ArrayList<>(first);
- wanted = first.size() + 1;
- staying = departure.hasBegun() && first.contains(transport.self()) ? 0 : first.size();
+            holders = new ArrayList<>(first);
+            wanted = first.size() + 1;
+            staying = departure.hasBegun() && first.contains(transport.self()) ? 0 : first.size();
         }
 
         CompletableFuture<List<Peer>> next() {

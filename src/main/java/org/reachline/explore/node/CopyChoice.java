@@ -60,16 +60,23 @@ final class CopyChoice {
     }
 
     /** Does the same for a file that lies on another node, since this one could not write it. */
- synchronized List<Peer> orderBeside(Peer holder, List<Peer> candidates) {
-   return CopyTargets.among(holder, List.copyOf(withStandIns(candidates))).stream().filter(peer -> !peer.name().equals(self.name())).toList();
- }
+    synchronized List<Peer> orderBeside(Peer holder, List<Peer> candidates) {
+        return CopyTargets.among(holder, List.copyOf(withStandIns(candidates))).stream()
+                .filter(peer -> !peer.name().equals(self.name()))
+                .toList();
+    }
 
- private Set<Peer> withStandIns(List<Peer> candidates) {
- Set<Peer> all = new LinkedHashSet<>(candidates); all.addAll(standIns); failed.stream().filter(all::contains).forEach(peer -> { all.remove(peer); all.add(peer); });
- return all;
- }
+    private Set<Peer> withStandIns(List<Peer> candidates) {
+        Set<Peer> all = new LinkedHashSet<>(candidates);
+        all.addAll(standIns);
+        failed.stream().filter(all::contains).forEach(peer -> {
+            all.remove(peer);
+            all.add(peer);
+        });
+        return all;
+    }
 
-synchronized void note(Peer keeper, boolean keepsCopy) {
+    synchronized void note(Peer keeper, boolean keepsCopy) {
         failed.remove(keeper);
         if (!keepsCopy) {
             failed.add(keeper);

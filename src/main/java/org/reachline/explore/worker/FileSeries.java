@@ -94,7 +94,8 @@ final class FileSeries {
             }
         });
         List<Peer> keepers = secured.stream()
-                .flatMap(List::stream).filter(holder -> !holder.equals(session.environment().self()))
+                .flatMap(List::stream)
+                .filter(holder -> !holder.equals(session.environment().self()))
                 .distinct()
                 .toList();
         new Securing(count, atOnce, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());

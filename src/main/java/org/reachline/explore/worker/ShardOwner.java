@@ -1,6 +1,5 @@
 package org.reachline.explore.worker;
 
-import org.reachline.platform.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.part.GraphManifest;
@@ -73,8 +73,8 @@ final class ShardOwner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         MemoryPool memory = session.environment().memory();
- notes.add(new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes())));
-shards = Tables.open(session, seat, join);
+        notes.add(new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes())));
+        shards = Tables.open(session, seat, join);
         setsNeedRounds = session.space().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();

@@ -1,21 +1,21 @@
 package org.reachline.cluster.node;
 
-import org.reachline.model.task.Outcome;
-import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.check.Source;
-import org.reachline.model.task.Verdict;
-import org.reachline.check.Answer;
-import org.reachline.model.task.Work;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
 import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Work;
 
 /** A search keeps saving checkpoints and resumes from them, whatever other jobs, one disk or one link do. */
 class SavedWorkTest {
@@ -91,9 +91,15 @@ class SavedWorkTest {
                 .findFirst()
                 .orElseThrow()
                 .freeDiskBytes = 0;
- assertThat(cluster.time.runUntil(() -> cluster.attempts.getLast().group.members().stream().allMatch(life -> life.node().freeDiskBytes > 0), 60_000)).isTrue();
+        assertThat(cluster.time.runUntil(
+                        () -> cluster.attempts.getLast().group.members().stream()
+                                .allMatch(life -> life.node().freeDiskBytes > 0),
+                        60_000))
+                .isTrue();
 
- assertThat(cluster.attempts).filteredOn(later -> !later.equals(attempt)).allMatch(later -> later.resumedStates == attempt.progress().states());
+        assertThat(cluster.attempts)
+                .filteredOn(later -> !later.equals(attempt))
+                .allMatch(later -> later.resumedStates == attempt.progress().states());
 
         assertResumesAfterAPowerCut();
     }
@@ -129,24 +135,30 @@ class SavedWorkTest {
         assertThat(cluster.catalog.durable.get(key)).as("the mended checkpoint").isNotEqualTo(before);
     }
 
-    @ParameterizedTest @ValueSource(booleans = {false, true})
- void aSpreadSearchIsToldTheVerdictsOfTheAttemptBeforeIt(boolean leaderChanges) {
-   cluster.submit("ada", options(5, 1_000), LONG);
-   cluster.time.pass(10_000);
-   SimulatedAttempt first = cluster.attempts.getLast();
-   List<Verdict> verdicts = List.of(new Verdict(true, null, null), Verdict.UNDECIDED);
-   first.interim = Optional.of(new Answer(new Outcome(true, List.of(), List.of(), new Work(0, 0, 0, 0, 0, 0), verdicts, true), Source.EXPLORED, List.of()));
-   cluster.time.pass(2_000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpreadSearchIsToldTheVerdictsOfTheAttemptBeforeIt(boolean leaderChanges) {
+        cluster.submit("ada", options(5, 1_000), LONG);
+        cluster.time.pass(10_000);
+        SimulatedAttempt first = cluster.attempts.getLast();
+        List<Verdict> verdicts = List.of(new Verdict(true, null, null), Verdict.UNDECIDED);
+        first.interim = Optional.of(new Answer(
+                new Outcome(true, List.of(), List.of(), new Work(0, 0, 0, 0, 0, 0), verdicts, true),
+                Source.EXPLORED,
+                List.of()));
+        cluster.time.pass(2_000);
 
-   first.ending().complete(new TaskEnding.Interrupted("a link broke"));
-   cluster.time.pass(500);
-   if (leaderChanges) { cluster.catalog.elect(cluster.members.getLast()); }
-   cluster.time.pass(30_000);
+        first.ending().complete(new TaskEnding.Interrupted("a link broke"));
+        cluster.time.pass(500);
+        if (leaderChanges) {
+            cluster.catalog.elect(cluster.members.getLast());
+        }
+        cluster.time.pass(30_000);
 
-   assertThat(cluster.attempts.getLast().toldVerdicts).containsAll(verdicts);
- }
+        assertThat(cluster.attempts.getLast().toldVerdicts).containsAll(verdicts);
+    }
 
-private void assertResumesAfterAPowerCut() {
+    private void assertResumesAfterAPowerCut() {
         cluster.time.pass(30_000);
         long states = cluster.attempts.getLast().progress().states();
         cluster.time.pass(5_000);

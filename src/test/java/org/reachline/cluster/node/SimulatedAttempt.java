@@ -1,16 +1,15 @@
 package org.reachline.cluster.node;
 
-import org.reachline.model.task.Verdict;
-import org.reachline.check.Answer;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Answer;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -20,6 +19,7 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.model.task.OwnerTime;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Progress.Phase;
+import org.reachline.model.task.Verdict;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -54,9 +54,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
     final List<Peer> lostLeavers = new ArrayList<>();
 
     Optional<Answer> interim = Optional.empty();
- final List<Verdict> toldVerdicts = new ArrayList<>();
+    final List<Verdict> toldVerdicts = new ArrayList<>();
 
-private final boolean raced;
+    private final boolean raced;
     private final long composeMillis;
     private final Simulation simulation;
     private final SimulatedNode.Life coordinator;
@@ -181,11 +181,17 @@ private final boolean raced;
         checkpointMillis = millis;
     }
 
-    @Override public Optional<Answer> interim() { return interim; }
+    @Override
+    public Optional<Answer> interim() {
+        return interim;
+    }
 
-@Override public void takeVerdicts(Packed told) { toldVerdicts.addAll(told.unpack(Answer.class).outcome().verdicts()); }
+    @Override
+    public void takeVerdicts(Packed told) {
+        toldVerdicts.addAll(told.unpack(Answer.class).outcome().verdicts());
+    }
 
-@Override
+    @Override
     public void suspend() {
         suspending = true;
     }
@@ -305,8 +311,12 @@ private final boolean raced;
             ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.DISK_FULL, "the disk is full"));
             return;
         }
-        if (group.members().stream().anyMatch(member -> member.node().freeDiskBytes == 0) && simulation.nodes.stream().filter(node -> node.freeDiskBytes > 0).count() < 2) {
- // A search in memory goes on without the checkpoint.
+        if (group.members().stream().anyMatch(member -> member.node().freeDiskBytes == 0)
+                && simulation.nodes.stream()
+                                .filter(node -> node.freeDiskBytes > 0)
+                                .count()
+                        < 2) {
+            // A search in memory goes on without the checkpoint.
             return;
         }
         group.members()

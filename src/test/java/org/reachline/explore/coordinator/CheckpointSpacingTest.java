@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class CheckpointSpacingTest {
     private static final long SECOND = 1_000_000_000;
 
- private boolean afterFault;
+    private boolean afterFault;
 
     @Test
     void cheapCheckpointsOfAGroupStayClose() {
@@ -28,12 +28,13 @@ class CheckpointSpacingTest {
     }
 
     @Test
- void afterAFaultTheyBeginAtOnceAndRiskHalfOfTheNewWorkWhateverTheyCost() {
- afterFault = true;
+    void afterAFaultTheyBeginAtOnceAndRiskHalfOfTheNewWorkWhateverTheyCost() {
+        afterFault = true;
 
- assertThat(savedSeconds(false, 100, _ -> 10 * SECOND)).containsExactly(1L, 2L, 4L, 8L, 16L, 32L, 64L); }
+        assertThat(savedSeconds(false, 100, _ -> 10 * SECOND)).containsExactly(1L, 2L, 4L, 8L, 16L, 32L, 64L);
+    }
 
-private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
+    private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {

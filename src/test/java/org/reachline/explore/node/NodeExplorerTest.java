@@ -1,9 +1,9 @@
 package org.reachline.explore.node;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -161,19 +161,23 @@ class NodeExplorerTest {
     }
 
     @ParameterizedTest
- @ValueSource(strings = {"a", "b"})
- void aNodeThatCannotWriteSavesItsStatesOnTwoOthers(String full) throws IOException {
-   Files.createFile(folder.resolve(full));
-   node(full).useStandIns(Stream.of("a", "b", "c").map(MemoryNetwork::peer).toList(), List.of());
-   suspendPartWay();
-   network.leave(full);
-   assertThat(Cbor.read(committed.getFirst(), JsonNode.class).at("/manifest/holders").findValuesAsText("name")).hasSize(2).doesNotContain(full);
-   network.leave("c");
+    @ValueSource(strings = {"a", "b"})
+    void aNodeThatCannotWriteSavesItsStatesOnTwoOthers(String full) throws IOException {
+        Files.createFile(folder.resolve(full));
+        node(full).useStandIns(Stream.of("a", "b", "c").map(MemoryNetwork::peer).toList(), List.of());
+        suspendPartWay();
+        network.leave(full);
+        assertThat(Cbor.read(committed.getFirst(), JsonNode.class)
+                        .at("/manifest/holders")
+                        .findValuesAsText("name"))
+                .hasSize(2)
+                .doesNotContain(full);
+        network.leave("c");
 
-   assertResumes(start(2, "d"));
- }
+        assertResumes(start(2, "d"));
+    }
 
-/** One node sends nothing, so any bytes are those of the group whose checkpoint it has resumed. */
+    /** One node sends nothing, so any bytes are those of the group whose checkpoint it has resumed. */
     private static void assertResumes(Exploration alone) {
         Outcome outcome = alone.outcome().join();
         Grids.assertExplored(outcome, 6, 12);

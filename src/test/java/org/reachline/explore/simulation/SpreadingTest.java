@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -8,8 +7,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.MemoryShards;
@@ -17,7 +16,6 @@ import org.reachline.explore.shard.StateSpace;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
 import org.reachline.model.task.Task;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -89,11 +87,15 @@ class SpreadingTest {
         Outcomes.assertRight(judged, exploration.outcome().join());
     }
 
-    @ParameterizedTest @CsvSource({"0, 5", "0, 0", "1, 5", "2, 0", "3, 2", "4, 5", "5, 0", "6, 1"}) void aNodeWithLittleMemoryGetsFewStates(long seed, int small) { SearchSimulation world = newWorld(seed, UnaryOperator.identity());
+    @ParameterizedTest
+    @CsvSource({"0, 5", "0, 0", "1, 5", "2, 0", "3, 2", "4, 5", "5, 0", "6, 1"})
+    void aNodeWithLittleMemoryGetsFewStates(long seed, int small) {
+        SearchSimulation world = newWorld(seed, UnaryOperator.identity());
         world.node(world.peers.get(small)).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10);
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
-        world.awaitRightOutcome(exploration); }
+        world.awaitRightOutcome(exploration);
+    }
 
     private SearchSimulation newWorld(long seed, UnaryOperator<StateSpace> change) {
         long states = PlainExplorer.explore(task).work().exploredStates();

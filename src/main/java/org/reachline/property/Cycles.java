@@ -136,6 +136,9 @@ final class Cycles {
                             demands = demands(left, taken);
                             tried = 0;
                         }
+                        if (counter.running() != null) {
+                            left = holder.difference(left, needingTime(rest, taken, holder));
+                        }
                     }
                 }
             }
@@ -155,6 +158,19 @@ final class Cycles {
                     ? holder.copy(left)
                     : holder.union(left, scratch.difference(set, scratch.of(counter.running())));
         }
+    }
+
+    /** No cycle in a set takes time. Returns its states that would need one, since only a step can do without the delay. */
+    private int needingTime(int set, MoveFilter taken, SetAlgebra maker) {
+        return switch (delay) {
+            case ANY -> maker.difference(set, set);
+            case BEFORE_ALL -> set;
+            case BEFORE_SWITCHES -> {
+                MoveFilter steps = taken.barring(MoveFilter.stepsOf(model).barredSwitches());
+                yield maker.difference(
+                        set, maker.somePath(set, maker.intersection(set, maker.predecessors(set, steps)), taken));
+            }
+        };
     }
 
     private boolean changes(Counter counter, int set, MoveFilter taken) {

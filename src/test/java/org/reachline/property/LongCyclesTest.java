@@ -71,6 +71,16 @@ final class LongCyclesTest {
                 configuration Line { instance o : Oven }  property ends : AF o.done"""));
     }
 
+    /** A switch may be taken after any wait, so each tick has a cycle of switches in no time. */
+    @Test
+    void norDoesItWhereModesChangeMeanwhile() {
+        assertHoldsAfterFewCalls(task("""
+                module Oven { place baking = 1, done  transition finish : baking[400, inf] -> done  fair finish }
+                configuration A { instance o : Oven }  configuration B extends A {}  initial A
+                switch there : A -> B keep all  switch back : B -> A keep all
+                property ends : o.baking leads to o.done"""));
+    }
+
     private static void assertHoldsAfterFewCalls(Task task) {
         AtomicInteger calls = new AtomicInteger();
         ReachableSets real = listed(task);
@@ -159,20 +169,23 @@ final class LongCyclesTest {
             }
             String modes = dice.chance(0.5)
                     ? ""
-                    : "configuration Other { instance o : Oven(%d) } initial Line switch there : Line -> Other when o.ready keep o switch back : Other -> Line when o.reading %s"
-                            .formatted(dice.of(List.of(24, 24, 17)), dice.of(List.of("", "keep o", "keep o")));
+                    : "configuration Other { instance o : Oven(%d) } initial Line switch there : Line -> Other when o.ready keep o switch back : Other -> Line when o.%s %s"
+                            .formatted(
+                                    dice.of(List.of(24, 24, 17)),
+                                    dice.of(List.of("ready", "reading")),
+                                    dice.of(List.of("", "keep o", "keep o")));
 
             assertRightByAllMethods(task("""
                     module Oven(time) { place baking = 1, cooling, done, open = 1, shut, ready = 1, reading
                       transition bake : baking[time, inf] -> cooling when open
                       transition cool : cooling[18, inf] -> done
-                      transition poll : ready[1, inf] -> reading
+                      transition poll : ready[%d, inf] -> reading
                       transition retry : reading -> reading  transition good : reading -> ready  fair good
                       %s }
                     configuration Line { instance o : Oven(24) } %s
                     property ends : AG AF o.done  property cools : o.baking leads to o.cooling
                     property stays : EF EG not o.done
-                    """.formatted(body, modes)));
+                    """.formatted(dice.of(List.of(1, 1, 12)), body, modes)));
         }
     }
 

@@ -101,6 +101,11 @@ final class AfterCount implements AutoCloseable {
     }
 
     private final class JudgeObserver implements ClaimJudge.Observer {
+        /** To show the verdicts copies them all. Those that are passed over are shown with the coordinator's next regular interim. */
+        private static final int MOST_SHOWINGS = 1_000;
+
+        private long begun;
+
         @Override
         public ClaimSharing sharing() {
             return handle.sharing();
@@ -110,7 +115,9 @@ final class AfterCount implements AutoCloseable {
         public void judging(ClaimAtHand claim, List<Verdict> soFar) {
             handle.showJudging(claim);
             verdicts = soFar;
-            showInterim(timeLocks);
+            if (begun++ % Math.ceilDiv(soFar.size(), MOST_SHOWINGS) == 0) {
+                showInterim(timeLocks);
+            }
         }
 
         @Override

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.catalog.disk.Birthmark;
+import org.reachline.catalog.disk.Birthmarks;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
@@ -65,8 +65,8 @@ final class HeldCopy {
         return guessed;
     }
 
-    Holding as(CopySummary found) throws IOException {
-        return new Holding(found, guessed ? null : label.roster(), found.intact() && new Birthmark(copy).isGenuine());
+    Holding as(CopySummary found, Birthmarks marks) throws IOException {
+        return new Holding(found, guessed ? null : label.roster(), found.intact() && marks.vouchFor(copy));
     }
 
     Salvage salvage() throws IOException {

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
@@ -173,7 +172,7 @@ final class LocalCopyManager {
             for (HeldCopy held : own()) {
                 if (held.label().group().serial() >= enough && (wanted == null || isOf(wanted, held))) {
                     CopySummary summary = inspectOrMend(held);
-                    found.add(held.as(summary));
+                    found.add(held.as(summary, folder.marks()));
                     if (isSurelyOwn(held)
                             && summary.condition() == CopySummary.Condition.READ
                             && summary.hasHadLeader()) {
@@ -212,7 +211,7 @@ final class LocalCopyManager {
                             : usable.getFirst().read().table();
             new Seed(start.position(), source.changedAtMillis(), equal ? own.fingerprints("") : loan.fingerprints(""))
                     .writeTo(draft, own, loan::read, HistoryGaps.notesOf(start));
-            new Birthmark(draft).renew();
+            folder.marks().add(draft);
         });
         // Foundings may break for as long as other disks are full. One copy of the same contents keeps their rank.
         for (HeldCopy same :
@@ -243,14 +242,20 @@ final class LocalCopyManager {
 
     /** Notes that this member has caught up in a group. A full disk must not stop it for that. */
     synchronized void vouchFor(GroupId group) {
-        leftovers().stream().filter(this::isSurelyOwn).forEach(LocalCopyManager::revokeMark);
         try {
-            new Birthmark(currentOf(group)
+            folder.marks()
+                    .keepOnly(currentOf(group)
                             .orElseThrow(() -> new IOException("it has moved"))
-                            .copy())
-                    .renew();
+                            .copy());
         } catch (IOException e) {
             LOG.warn("This member's copy cannot be marked as complete: {}", e.toString());
+        }
+    }
+
+    /** A copy that turns up on a node without any is a backup. */
+    synchronized void disownAbsentCopies() throws IOException {
+        if (shelves.all().findAny().isEmpty()) {
+            folder.marks().clear();
         }
     }
 
@@ -269,7 +274,6 @@ final class LocalCopyManager {
         if (!leftovers().contains(held)) {
             return;
         }
-        revokeMark(held);
         try {
             if (isUnderPresentSecret(held) || held.read().summary().wasNeverUsed()) {
                 folder.delete(held.copy());
@@ -350,13 +354,5 @@ final class LocalCopyManager {
         // The label may have been mended, or its read may have failed only for a while.
         HeldCopy found = HeldCopy.of(copy, folder, seat.listing(), self);
         return same.filter(held -> held.label().equals(found.label())).orElse(found);
-    }
-
-    private static void revokeMark(HeldCopy held) {
-        try {
-            new Birthmark(held.copy()).revoke();
-        } catch (IOException e) {
-            LOG.debug("The mark of {} cannot be changed", held.copy().folder(), e);
-        }
     }
 }

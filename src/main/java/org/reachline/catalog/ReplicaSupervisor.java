@@ -303,6 +303,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             if (sinceRescan.elapsed().compareTo(RESCAN_EVERY) >= 0) {
                 sinceRescan.reset().start();
                 copies.rescan();
+                copies.disownAbsentCopies();
             }
             Optional<MemberStanding> leader = poller.last().leader().filter(node -> node.process() != process);
             if (leader.isPresent()) {

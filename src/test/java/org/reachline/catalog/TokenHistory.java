@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.reachline.catalog.disk.Birthmark;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -116,20 +116,29 @@ final class TokenHistory implements AutoCloseable {
         start(MEMBERS);
     }
 
-    /** Puts all disks back to before a revocation, as snapshots would: the old folders themselves return, and no copies of them. */
-    void rollBackAllDisks() throws IOException {
+    /** Puts all catalogs back to before a revocation: the old folders themselves return, and no copies of them. A snapshot has their registers too. */
+    void rollBackAll(boolean asSnapshots) throws IOException {
         create("ada");
         TestGroup.awaitTrue(() -> MEMBERS.stream().allMatch(this::vouches));
         stop(MEMBERS);
+        Map<Path, byte[]> registers = new HashMap<>();
         for (String name : MEMBERS) {
             TestGroup.copy(Files.move(root.resolve(name), root.resolve(name + "-snapshot")), root.resolve(name));
+            if (asSnapshots) {
+                Path register = new CatalogFolder(root.resolve(name)).marks().register();
+                registers.put(register, Files.readAllBytes(register));
+            }
         }
         start(MEMBERS);
         revoke("ada");
+        TestGroup.awaitTrue(() -> MEMBERS.stream().noneMatch(this::ownsItsSnapshot));
         stop(MEMBERS);
         giveDisks(MEMBERS, null);
         for (String name : MEMBERS) {
             Files.move(root.resolve(name + "-snapshot"), root.resolve(name));
+        }
+        for (Map.Entry<Path, byte[]> register : registers.entrySet()) {
+            Files.write(register.getKey(), register.getValue());
         }
         start(MEMBERS);
     }
@@ -189,13 +198,23 @@ final class TokenHistory implements AutoCloseable {
                     new CatalogRequest.Look(null).call(operator, MemoryNetwork.peer(name), Duration.ofSeconds(10));
             return standing.run() != null
                     && standing.run().caughtUp()
-                    && new Birthmark(new Copy(root.resolve(name).resolve("1"))).isGenuine()
+                    && new CatalogFolder(root.resolve(name))
+                            .marks()
+                            .vouchFor(new Copy(root.resolve(name).resolve("1")))
                     && new CatalogFolder(root.resolve(name))
                             .readRoster()
                             .filter(list -> list.group().names().equals(MEMBERS))
                             .isPresent();
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    private boolean ownsItsSnapshot(String name) {
+        try {
+            return new CatalogFolder(root.resolve(name)).marks().vouchFor(new Copy(root.resolve(name + "-snapshot/1")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -36,12 +36,21 @@ class TokenHistoryTest {
     }
 
     @Test
+    void noRevokedTokenReturnsWithTheOriginalFoldersOfAllMembers(@TempDir Path root) throws Exception {
+        try (TokenHistory history = new TokenHistory(root, 1)) {
+            history.rollBackAll(false);
+
+            assertThat(history.admitted()).isEmpty();
+        }
+    }
+
+    @Test
     @KnownIssue(
             because = "nothing on such disks has heard of the revocation, or shows their age",
             failsWith = "Expecting empty but was: [\"ada0\"]")
     void noRevokedTokenReturnsWithSnapshotsOfAllDisks(@TempDir Path root) throws Exception {
         try (TokenHistory history = new TokenHistory(root, 1)) {
-            history.rollBackAllDisks();
+            history.rollBackAll(true);
 
             assertThat(history.admitted()).isEmpty();
         }

@@ -128,9 +128,6 @@ class TokensTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a whole data folder without marks looks like one that is being upgraded",
-            failsWith = "[the reply to the revoked token] expected: 401 but was: 200")
     void noRevokedTokenReturnsWithAWholeDataFolderOfAnEarlierRelease() throws Exception {
         int port = ReservedPorts.take(2);
         Path data = folder.resolve("cluster/node-1");
@@ -140,7 +137,7 @@ class TokensTest {
         stop();
         CommandRun.launch(folder, "cp", "-a", data, "backup").expect(0);
         // Release 0.5.0 wrote neither of these.
-        for (String mark : List.of("birthmark-*", "catalog-has-marks")) {
+        for (String mark : List.of("birthmark-*", "catalog-marks")) {
             CommandRun.launch(folder, "find", "backup", "-name", mark, "-delete")
                     .expect(0);
         }

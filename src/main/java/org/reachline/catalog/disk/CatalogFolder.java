@@ -116,7 +116,7 @@ public record CatalogFolder(Path folder) {
         writeNote(folder.resolve(WITNESSED), WITNESSED_VERSION, reach);
     }
 
-    private static <T> Optional<T> readNote(Path file, int version, Class<T> type) throws IOException {
+    static <T> Optional<T> readNote(Path file, int version, Class<T> type) throws IOException {
         try {
             return Optional.of(ChecksummedFile.read(file, version, (_, body) -> Cbor.read(body.readAllBytes(), type)));
         } catch (DamageException | ReadFailure _) {
@@ -134,6 +134,11 @@ public record CatalogFolder(Path folder) {
         if (Folders.exists(folder)) {
             Folders.makePrivate(folder);
         }
+    }
+
+    /** Their register lies beside this folder, so that no backup of it takes that along. */
+    public Birthmarks marks() {
+        return new Birthmarks(folder.resolveSibling(folder.getFileName() + "-marks"));
     }
 
     public Path asideFolder() {

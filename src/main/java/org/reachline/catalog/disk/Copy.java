@@ -152,7 +152,7 @@ public record Copy(Path folder) {
                 .findFirst();
     }
 
-    private Path labelFile() {
+    Path labelFile() {
         return folder.resolve("group");
     }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.reachline.catalog.CatalogMember;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.engine.CheckingEngine;
@@ -104,7 +105,6 @@ public final class Node implements AutoCloseable {
         cluster.credentials().requireOperator();
         try (FileChannel lock = lockFile(data)) {
             checkArgument(lock.tryLock() != null, "a node is running on %s; stop that node first", data);
-            noteUpgrade(data);
             CatalogMember.form(data.resolve(CATALOG_FOLDER), cluster.listing());
         }
     }
@@ -213,17 +213,13 @@ public final class Node implements AutoCloseable {
         if (own(lockFile(data)).tryLock() == null) {
             throw new IOException("another node is using " + data);
         }
-        noteUpgrade(data);
     }
 
-    private static void noteUpgrade(Path data) {
-        UpgradeMarks.note(data.resolve(LOCK_FILE), data.resolve(CATALOG_FOLDER));
-    }
-
+    /** Every release has left this file in the data folder, so a copy in a folder without it was restored. */
     private static FileChannel lockFile(Path data) throws IOException {
         Files.createDirectories(data);
         if (!Folders.exists(data.resolve(LOCK_FILE))) {
-            noteUpgrade(data);
+            new CatalogFolder(data.resolve(CATALOG_FOLDER)).marks().clear();
         }
         return FileChannel.open(data.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

@@ -13,11 +13,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.catalog.disk.Birthmark;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 class RefusedStartTest {
     private final ClusterFile cluster = ClusterFile.create(List.of(new Peer("n1", "127.0.0.1", 7400, "rack")));
@@ -34,22 +33,30 @@ class RefusedStartTest {
         assertTheUpgradeIsStillToCome(data);
     }
 
+    @Test
+    void anEarlierReleasesCopyInANewDataFolderStaysABackupAfterARefusal(@TempDir Path data) throws IOException {
+        Copy restored = new Copy(data.resolve("catalog/1"));
+        Files.createDirectories(restored.log());
+
+        assertThatThrownBy(() -> Node.formCatalog(cluster, data)).hasMessageContaining("already holds a catalog");
+
+        assertThat(new CatalogFolder(data.resolve("catalog")).marks().vouchFor(restored))
+                .isFalse();
+    }
+
     private static void assertTheUpgradeIsStillToCome(Path data) throws IOException {
         Copy ofItsNextStart = new Copy(data.resolve("catalog/2"));
         Files.createDirectories(ofItsNextStart.log());
 
-        UpgradeMarks.note(data.resolve("lock"), data.resolve("catalog"));
-
-        assertThat(new Birthmark(ofItsNextStart).isGenuine())
+        assertThat(new CatalogFolder(data.resolve("catalog")).marks().vouchFor(ofItsNextStart))
                 .as("the copy is believed")
                 .isTrue();
     }
 
     @Test
-    @KnownIssue(because = "the upgrade is noted before the other refusals", failsWith = "the copy is believed")
     void aRefusedFormingDoesNotUseUpTheUpgrade(@TempDir Path data) throws IOException {
         Node.formCatalog(cluster, data);
-        Files.delete(data.resolve("catalog-has-marks"));
+        Files.delete(data.resolve("catalog-marks"));
         assertThatThrownBy(() -> Node.formCatalog(cluster, data)).hasMessageContaining("already holds a catalog");
 
         assertTheUpgradeIsStillToCome(data);

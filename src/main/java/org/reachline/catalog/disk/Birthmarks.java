@@ -1,0 +1,110 @@
+package org.reachline.catalog.disk;
+
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
+
+/**
+ * Tells the copies in which a node has acknowledged writes from their backups, which have the same bytes and may lack the last writes.
+ *
+ * <p>A copy's mark is an empty file that is named after its own inode and time of birth. No program that copies files can keep both. A
+ * move or a hard link does, so a register outside the catalog's folder names the marks that are still this node's.
+ */
+public record Birthmarks(Path register) {
+    private static final int VERSION = 1;
+    private static final String PREFIX = "birthmark-";
+
+    /** Stands for the copies of releases before 0.6.0, which wrote neither marks nor a register. */
+    private static final String UNMARKED = "";
+
+    record Own(Set<String> marks) {}
+
+    /** Tells whether a copy holds all that this node has acknowledged in its group. */
+    public boolean vouchFor(Copy copy) throws IOException {
+        Set<String> own = read();
+        List<Path> marks = marksOf(copy);
+        for (Path mark : marks) {
+            String name = rightName(mark);
+            if (!mark.endsWith(name) || !own.contains(name)) {
+                return false;
+            }
+        }
+        return !marks.isEmpty() || (own.contains(UNMARKED) && !wasCopiedWithItsDate(copy.labelFile()));
+    }
+
+    /** Marks a seed. The copy that it was made from still counts, since the founding may break. */
+    public void add(Copy seed) throws IOException {
+        var _ = mark(seed);
+    }
+
+    /** Marks a copy anew, and disowns every other, and every earlier state of this one. */
+    public void keepOnly(Copy copy) throws IOException {
+        write(Set.of(mark(copy)));
+    }
+
+    /** Disowns every copy so far. */
+    public void clear() throws IOException {
+        if (!read().isEmpty()) {
+            write(Set.of());
+        }
+    }
+
+    /** In this order, a crash leaves no mark in the copy that the register lacks. */
+    private String mark(Copy copy) throws IOException {
+        List<Path> earlier = marksOf(copy);
+        Path draft = copy.folder().resolve("new-birthmark");
+        Files.deleteIfExists(draft);
+        String name = rightName(Files.createFile(draft));
+        write(Sets.union(read(), Set.of(name)));
+        Files.move(draft, draft.resolveSibling(name), StandardCopyOption.ATOMIC_MOVE);
+        for (Path mark : earlier) {
+            Files.delete(mark);
+        }
+        DurableFiles.sync(copy.folder());
+        return name;
+    }
+
+    private Set<String> read() throws IOException {
+        return Folders.exists(register)
+                ? CatalogFolder.readNote(register, VERSION, Own.class)
+                        .map(Own::marks)
+                        .orElse(Set.of())
+                : Set.of(UNMARKED);
+    }
+
+    private void write(Set<String> marks) throws IOException {
+        ChecksummedFile.write(register, VERSION, body -> body.write(Cbor.write(new Own(marks))));
+    }
+
+    private static List<Path> marksOf(Copy copy) throws IOException {
+        return MoreFiles.listFiles(copy.folder()).stream()
+                .filter(file -> file.getFileName().toString().startsWith(PREFIX))
+                .toList();
+    }
+
+    /** No original was last changed before its birth. */
+    private static boolean wasCopiedWithItsDate(Path file) throws IOException {
+        if (!Folders.exists(file)) {
+            return false;
+        }
+        BasicFileAttributes times = Files.readAttributes(file, BasicFileAttributes.class);
+        return times.lastModifiedTime().compareTo(times.creationTime()) < 0;
+    }
+
+    private static String rightName(Path mark) throws IOException {
+        long birthNanos = Files.readAttributes(mark, BasicFileAttributes.class)
+                .creationTime()
+                .to(TimeUnit.NANOSECONDS);
+        return PREFIX + Files.getAttribute(mark, "unix:ino") + "-" + birthNanos;
+    }
+}

@@ -87,7 +87,7 @@ public final class LeftoverImporter implements LeftoverMerger {
         long unconfirmedBytes = 0;
         for (String id : jobs) {
             try {
-                unconfirmedBytes += take(reader.read(id), reader);
+                unconfirmedBytes += take(reader.read(id), reader, retention);
             } catch (DamageException | ConflictException e) {
                 refusals.put(id, String.valueOf(e.getMessage()));
             }
@@ -126,23 +126,23 @@ public final class LeftoverImporter implements LeftoverMerger {
     }
 
     /** Fetches only the parts that the ledger asks for, since most revisions share theirs. Returns the bytes read. */
-    private long take(LeftoverJob found, LeftoverJobReader reader) throws IOException {
+    private long take(LeftoverJob found, LeftoverJobReader reader, Optional<Duration> retention) throws IOException {
         if (lead.freeBytes() < JobAdmission.RESERVED_DISK_BYTES + found.bytes()) {
             throw new IOException("the disks of the catalog's members are full; free some space there");
         }
         try {
-            while (!isAdopted(found)) {
+            while (!isAdopted(found, retention)) {
                 await(lead.confirm());
             }
             return found.bytes();
         } catch (MissingPartsException missing) {
-            return take(found.withParts(reader.readParts(missing.digests())), reader);
+            return take(found.withParts(reader.readParts(missing.digests())), reader, retention);
         }
     }
 
-    private boolean isAdopted(LeftoverJob found) throws IOException {
+    private boolean isAdopted(LeftoverJob found, Optional<Duration> retention) throws IOException {
         AtomicBoolean adopted = new AtomicBoolean();
-        onLedgersThread(() -> adopted.set(ledgers.jobs().adopt(found)));
+        onLedgersThread(() -> adopted.set(ledgers.jobs().adopt(found, retention)));
         return adopted.get();
     }
 

@@ -16,7 +16,7 @@ import org.reachline.platform.transport.Peer;
  * table, for those who rely on a write not having happened.
  */
 public final class HistoryGaps {
-    private static final String PREFIX = "catalog/gap/";
+    public static final String PREFIX = "catalog/gap/";
 
     private HistoryGaps() {}
 

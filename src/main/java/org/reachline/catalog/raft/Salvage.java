@@ -27,7 +27,10 @@ public record Salvage(Table table, boolean whole) {
     /** With this before it, a key is in the table if the copy does not show that its last change was committed. */
     public static final String UNCONFIRMED = "catalog/unconfirmed/";
 
-    public static Salvage of(Copy copy, GroupId group) throws IOException {
+    /** Is in the table unless the copy is whole. */
+public static final String INCOMPLETE = "catalog/incomplete";
+
+public static Salvage of(Copy copy, GroupId group) throws IOException {
         StoredCopy stored;
         try {
             stored = StoredCopy.read(copy, group);
@@ -61,7 +64,8 @@ public record Salvage(Table table, boolean whole) {
                 }
             }
         }
-        return new Salvage(table, whole);
+        if (!whole) { table.apply(Changes.encode(Map.of(INCOMPLETE, new byte[0]), Set.of()), table.changedAtMillis()); }
+return new Salvage(table, whole);
     }
 
     /** Leaves out the rest of a write whose first parts are lost. */

@@ -1,5 +1,11 @@
 package org.reachline.cluster.jobs;
 
+import org.reachline.catalog.HistoryGaps;
+import org.reachline.catalog.raft.Salvage;
+import java.nio.charset.StandardCharsets;
+import com.google.common.hash.Hashing;
+import com.google.common.collect.Sets;
+import java.util.List;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,9 +31,21 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
                 lacking.put(key, record.orElseGet(TokenLedger::revocationOfEveryone));
             }
         }
-        thread.run(() -> {
+        for (String key : standInsForLostRevocations(leftover)) {
+if (lead.get(key).isEmpty()) { damaged = true; lacking.put(key, TokenLedger.revocationOfEveryone()); } }
+thread.run(() -> {
             var _ = tokens.addRevocations(lacking);
         });
-        return damaged ? Optional.of("one of its revocations is damaged, so all tokens have ended") : Optional.empty();
-    }
+        return damaged ? Optional.of("its damage may hide a revocation, so all tokens have ended") : Optional.empty(); }
+
+/**
+ * Nothing tells what a hole in a log held. It can hide a revocation only if the copy has gone its own way, which a gap or a record of tokens
+ * that the catalog lacks shows, since those are never deleted.
+ */
+private List<String> standInsForLostRevocations(PagedTable leftover) throws IOException {
+if (leftover.fingerprints(Salvage.INCOMPLETE).isEmpty()) { return List.of(); }
+return Sets.union(leftover.fingerprints(HistoryGaps.PREFIX).keySet(), leftover.fingerprints(TokenLedger.PREFIX).keySet()).stream()
+.filter(key -> lead.get(key).isEmpty())
+.map(key -> TokenLedger.REVOCATION + Hashing.sha256().hashString(key, StandardCharsets.UTF_8)).toList();
+}
 }

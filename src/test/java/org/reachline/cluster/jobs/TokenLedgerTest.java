@@ -108,14 +108,16 @@ class TokenLedgerTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "nothing shows that a damaged entry of a log was a revocation",
-            failsWith = "Expecting empty but was: [\"revoked\"]")
     void aRevocationInAHoleOfAMergedLogCounts() throws IOException {
         assertThat(admittedAfterMergingALogDamagedAt(TokenLedger.REVOCATION)).isEmpty();
     }
 
-    private List<String> admittedAfterMergingALogDamagedAt(String key) throws IOException {
+    @Test
+void aHoleInACopyOfTheCatalogsOwnPastEndsNoToken() throws IOException {
+assertThat(admittedAfterMergingALogDamagedAt(TokenLedger.REVOCATION, "earlier", "later")).hasSize(1);
+}
+
+private List<String> admittedAfterMergingALogDamagedAt(String key, String... knownGrants) throws IOException {
         Path folder = root.resolve("revoking");
         try (TestLedger revoking = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
             revoking.tokens.add("ada", "revoked").join();
@@ -135,7 +137,8 @@ class TokenLedgerTest {
         assertThat(holes).isOne();
         try (TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
             unaware.tokens.add("ada", "revoked").join();
-            unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
+            Stream.of(knownGrants).forEach(grant -> unaware.tokens.add("bob", grant).join());
+unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
             return Stream.of("revoked").filter(unaware.tokens::admits).toList();
         }
     }

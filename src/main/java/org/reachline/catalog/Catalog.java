@@ -22,6 +22,9 @@ public interface Catalog {
 
     List<Peer> members();
 
+/** Returns the members of the newest list that this node has heard of, be it a member or not. */
+default List<Peer> listedMembers() { return List.of(); }
+
     /** One unbroken period of leadership. Once it has ended, or a write has failed, all its futures fail. */
     interface Lead {
         /** Is greater than the term of every earlier lead. */

@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
 public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
 
-    private final LocalCopyManager copies;
+    private final Seat seat;
+private final LocalCopyManager copies;
     private final ReplicaRunner runner;
     private final ReplicaSupervisor supervisor;
     private final CatalogRequestHandler handler;
@@ -47,7 +48,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             throws IOException {
         folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
-        Seat seat = new Seat(listing);
+        seat = new Seat(listing);
         copies = new LocalCopyManager(transport.self(), folder, seat);
         runner = new ReplicaRunner(transport, copies, tuning);
         supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, this::lead, tuning);
@@ -134,7 +135,10 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     }
 
     @Override
-    public void close() {
+public List<Peer> listedMembers() { return seat.roster().map(roster -> roster.group().members()).orElse(List.of()); }
+
+@Override
+public void close() {
         handler.close();
         supervisor.close();
     }

@@ -111,7 +111,8 @@ final class Roles implements EventLoop.Handler {
             term.ifPresent(held -> held.leader().tick());
         });
         if (worker.leader().isEmpty()) {
-            // After a recovery, the worker may know none of the members, though this node is one.
+            // After a recovery or a replacement, the worker may know none of the members.
+worker.alsoAsk(catalog.listedMembers());
             catalog.leader().ifPresent(leader -> worker.receive(new Packet.Referral(leader)));
         }
     }

@@ -45,13 +45,13 @@ final class MemberLinks {
         this.turn = firstTurn;
     }
 
-    void learn(List<Peer> current) {
-        members = Stream.concat(current.stream(), firstMembers.stream())
-                .distinct()
-                .toList();
-    }
+    /** A leader whose part of the catalog has just closed names no members. */
+void learn(List<Peer> current) {
+if (!current.isEmpty()) { members = current; add(firstMembers); } }
 
-    void refer(Peer leader) {
+void add(List<Peer> more) { members = Stream.concat(members.stream(), more.stream()).distinct().toList(); }
+
+void refer(Peer leader) {
         referred = leader;
     }
 

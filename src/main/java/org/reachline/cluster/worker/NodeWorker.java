@@ -74,7 +74,10 @@ public final class NodeWorker {
                 .ifPresent(offer -> post.accept(offer.leader(), new Packet.Farewell(offer.session(), failed)));
     }
 
-    public void receive(Packet.Referral referral) {
+    /** Adds to the members among which it seeks a leader, until a leader names them all. */
+public void alsoAsk(List<Peer> members) { uplink.alsoAsk(members); }
+
+public void receive(Packet.Referral referral) {
         uplink.receive(referral);
     }
 

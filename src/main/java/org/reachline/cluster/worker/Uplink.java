@@ -65,7 +65,9 @@ final class Uplink {
         members.learn(current);
     }
 
-    void receive(Packet.Referral referral) {
+    void alsoAsk(List<Peer> more) { members.add(more); }
+
+void receive(Packet.Referral referral) {
         members.refer(referral.leader());
     }
 

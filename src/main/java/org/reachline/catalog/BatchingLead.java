@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
@@ -88,8 +89,10 @@ final class BatchingLead implements Catalog.Lead {
 
     @Override
     public boolean hears(String member) {
-        return replica.hears(member);
-    }
+        return replica.hears(member); }
+
+@Override
+public Duration outage(String member) { return replica.outage(member); }
 
     @Override
     public long freeBytes() {

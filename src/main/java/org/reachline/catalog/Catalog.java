@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,7 +52,10 @@ default List<Peer> listedMembers() { return List.of(); }
             return false;
         }
 
-        /** Completes once a majority has confirmed, after this call, that this lead stands. */
+        /** Returns for how long all calls to a member have failed. */
+default Duration outage(String member) { return Duration.ZERO; }
+
+/** Completes once a majority has confirmed, after this call, that this lead stands. */
         CompletableFuture<Void> confirm();
 
         /** Applies all changes or none, in the order of the calls. After a failure the changes may still apply. */

@@ -12,13 +12,14 @@ import org.reachline.platform.transport.Peer;
  *
  * @param catalog the names of the catalog's members, up or down
  * @param down those of them that the leader does not hear at their addresses
+ * @param broken those that are down though their nodes work, as when they cannot open their copies
  * @param progress the sum over the running tasks
  * @param leftovers the unused copies of the catalog that nodes still hold
  */
 public record ClusterStatus(
         String leader,
         List<String> catalog,
-        List<String> down,
+        List<String> down, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> broken,
         List<NodeStatus> nodes,
         List<LostNode> lost,
         Backlog backlog,
@@ -26,7 +27,8 @@ public record ClusterStatus(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Leftover> leftovers) {
     public ClusterStatus {
         down = Objects.requireNonNullElse(down, List.of());
-        leftovers = Objects.requireNonNullElse(leftovers, List.of());
+        broken = Objects.requireNonNullElse(broken, List.of());
+leftovers = Objects.requireNonNullElse(leftovers, List.of());
     }
 
     /**

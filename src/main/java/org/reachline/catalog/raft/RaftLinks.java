@@ -53,6 +53,7 @@ final class RaftLinks implements RaftServerRpc {
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Map<String, Boolean> answers = new ConcurrentHashMap<>();
+private final Map<String, Long> failingSinceNanos = new ConcurrentHashMap<>();
 
     RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine) {
         this.transport = transport;
@@ -87,7 +88,10 @@ final class RaftLinks implements RaftServerRpc {
         return answers.getOrDefault(member, false);
     }
 
-    /** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
+    /** Returns for how long all calls to a member have failed. */
+Duration outage(String member) { long nowNanos = System.nanoTime(); return Duration.ofNanos(nowNanos - failingSinceNanos.getOrDefault(member, nowNanos)); }
+
+/** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
     boolean hasStoppedCanvassing(boolean isCandidate) {
         return idleLooks.updateAndGet(looks -> isCandidate ? looks + 1 : 0) > MAX_IDLE_LOOKS;
     }
@@ -168,6 +172,7 @@ final class RaftLinks implements RaftServerRpc {
                 .send(transport, peer, TIMEOUT)
                 .whenComplete((_, failure) -> {
                     answers.put(name, failure == null);
+if (failure == null) { failingSinceNanos.remove(name); } else { failingSinceNanos.putIfAbsent(name, System.nanoTime()); }
                     if (isNewcomer) {
                         setbacks.note(failure);
                     }

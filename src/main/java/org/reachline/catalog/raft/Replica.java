@@ -1,5 +1,6 @@
 package org.reachline.catalog.raft;
 
+import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -153,7 +154,9 @@ public final class Replica implements AutoCloseable {
         return member.equals(self.name()) || links.hasAnsweredLastCall(member);
     }
 
-    /** Returns the members. While one is added or removed, that one is among them. */
+    public Duration outage(String member) { return links.outage(member); }
+
+/** Returns the members. While one is added or removed, that one is among them. */
     public Group members() {
         return membership.group();
     }

@@ -77,7 +77,9 @@ public final class StatusReport {
         Set<String> silent = new TreeSet<>(status.catalog());
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             Peer peer = node.peer();
-            String role = status.down().contains(peer.name()) ? "MOVED" : silent.remove(peer.name()) ? "catalog" : "";
+            boolean broken = status.broken().contains(peer.name());
+String asMember = broken ? absence(peer.name(), status) : "catalog";
+String role = status.down().contains(peer.name()) && !broken ? "MOVED" : silent.remove(peer.name()) ? asMember : "";
             table.add(
                     peer.name(),
                     peer.machine(),

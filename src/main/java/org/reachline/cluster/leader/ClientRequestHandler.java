@@ -1,5 +1,6 @@
 package org.reachline.cluster.leader;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,7 +50,10 @@ public final class ClientRequestHandler {
 
     private static final Duration REBOOT = Duration.ofMinutes(5);
 
-    /** One reply takes no further result once it holds this much. */
+    /** A member whose worker has joined is not called down sooner. */
+private static final Duration OPENING_A_COPY = Duration.ofSeconds(10);
+
+/** One reply takes no further result once it holds this much. */
     private static final int RESULT_BYTES_AT_ONCE = 2 << 20;
 
     private final Lead lead;
@@ -173,12 +177,7 @@ public final class ClientRequestHandler {
     public CompletableFuture<ClusterStatus> status() {
         return confirmed(() -> new ClusterStatus(
                 lead.self().name(),
-                lead.catalogMembers().get().stream().map(Peer::name).toList(),
-                lead.catalogMembers().get().stream()
-                        .filter(this::isDown)
-                        .map(Peer::name)
-                        .toList(),
-                scheduler.nodes(),
+                members(_ -> true), members(this::isDown), members(member -> isDown(member) && hasSession(member)),scheduler.nodes(),
                 lost.list(),
                 scheduler.backlog(),
                 scheduler.progress(),
@@ -193,13 +192,14 @@ public final class ClientRequestHandler {
         }
     }
 
-    private boolean isDown(Peer member) {
-        return !catalog.hears(member.name())
-                && scheduler.nodes().stream()
-                        .noneMatch(node -> Group.addressOf(node.peer()).equals(Group.addressOf(member)));
-    }
+    private List<String> members(Predicate<Peer> wanted) { return lead.catalogMembers().get().stream().filter(wanted).map(Peer::name).toList(); }
 
-    private void wake(String job) {
+private boolean isDown(Peer member) {
+return !catalog.hears(member.name()) && (!hasSession(member) || catalog.outage(member.name()).compareTo(OPENING_A_COPY) > 0); }
+
+private boolean hasSession(Peer member) { return scheduler.nodes().stream().anyMatch(node -> Group.addressOf(node.peer()).equals(Group.addressOf(member))); }
+
+private void wake(String job) {
         waiting.forEach((end, jobs) -> {
             if (jobs.contains(job)) {
                 end.complete(null);

@@ -1,0 +1,76 @@
+package org.reachline.cluster.node;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import java.util.function.Predicate;
+import java.util.List;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.reachline.cli.output.StatusReport;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.catalog.CatalogAdmin;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.ReservedPorts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@Timeout(120)
+class ChangedMembersTest {
+@TempDir Path folder;
+
+private final int port = ReservedPorts.take(3);
+private final Peer a = peer("a", 0);
+private final Peer b = peer("b", 1);
+private final Peer c = peer("c", 2);
+
+ChangedMembersTest() throws IOException {}
+
+@Test
+void nodesThatKnowOnlyTheReplacedMemberFindItsSuccessor() throws Exception {
+ClusterFile cluster = form(a);
+try (Node _ = start(cluster, a); Node successor = start(cluster, b); NettyTransport operator = NettyTransport.forCaller(cluster.credentials())) {
+awaitReady(a, operator);
+new CatalogAdmin(operator, cluster.catalog()).replace("a", b);
+awaitStatus(successor, status -> status.leader().equals("b") && status.nodes().size() == 2);
+}
+try (Node _ = start(cluster, a); Node successor = start(cluster, b); Node _ = start(cluster, c)) {
+assertThat(awaitStatus(successor, status -> status.nodes().size() == 3).catalog()).containsExactly("b");
+}
+}
+
+@Test
+void aMemberThatCannotOpenItsCopyIsDownThoughItsNodeWorks() throws Exception {
+ClusterFile cluster = form(a, b, c);
+// No copy can be set aside, and so no new one be made.
+Files.createSymbolicLink(folder.resolve("c/catalog/set-aside"), folder.resolve("nowhere"));
+try (Node member = start(cluster, a); Node _ = start(cluster, b); Node _ = start(cluster, c)) {
+ClusterStatus status = awaitStatus(member, each -> each.nodes().size() == 3 && each.down().equals(List.of("c")));
+
+assertThat(StatusReport.of(status, List.of())).containsPattern("\nc .* catalog, DOWN").doesNotContain("MOVED");
+}
+}
+
+private static void awaitReady(Peer member, NettyTransport operator) throws InterruptedException {
+while (!Readiness.of(member, true, operator).join()) { Thread.sleep(50); } }
+
+private static ClusterStatus awaitStatus(Node member, Predicate<ClusterStatus> wanted) throws InterruptedException {
+while (true) {
+ClusterStatus status = member.jobs().status().exceptionally(_ -> null).join();
+if (status != null && wanted.test(status)) { return status; }
+Thread.sleep(100);
+} }
+
+private ClusterFile form(Peer... members) throws IOException {
+ClusterFile cluster = ClusterFile.create(List.of(members));
+for (Peer member : members) { Node.formCatalog(cluster, folder.resolve(member.name())); }
+return cluster; }
+
+private Node start(ClusterFile cluster, Peer node) throws IOException {
+return Node.start(new NodeConfig(cluster, node, node.host(), folder.resolve(node.name()), 1, 64 << 20, Duration.ofDays(1))); }
+
+private Peer peer(String name, int offset) { return new Peer(name, "127.0.0.1", port + offset, "here"); }
+}

@@ -12,7 +12,7 @@ import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Remembers how far a catalog of one member has come, and warns if it starts again from less. For one thread. */
+/** Remembers how far a catalog of one member has come, and tells it if it starts again from less. For one thread. */
 final class OlderDiskWatch {
     private static final Logger LOG = LoggerFactory.getLogger(OlderDiskWatch.class);
 
@@ -31,15 +31,14 @@ final class OlderDiskWatch {
             return;
         }
         Reach before = seen != null ? seen : folder.readWitnessed().orElse(null);
-        seen = run.now();
         if (before != null
                 && !before.group().equals(run.now().group())
                 && before.isBeyond(run.origin())
                 && before.changedAtMillis() != run.origin().changedAtMillis()) {
             var testimony = new CatalogRequest.Testify(transport.self().name(), run.origin(), before);
             report(testimony);
-            var _ = testimony.send(transport, member.node(), Census.TIMEOUT);
-        }
+            var _ = testimony.call(transport, member.node(), Census.TIMEOUT); }
+seen = run.now();
         folder.writeWitnessed(run.now());
     }
 

@@ -68,6 +68,7 @@ class UnavoidableLossTest {
             group.start(List.of("a", "worker"));
 
             awaitTrue(() -> log.capturedString().contains("has started on an older disk"));
+await(() -> group.member("a").lead().flatMap(HistoryGaps::olderDisk));
         }
     }
 

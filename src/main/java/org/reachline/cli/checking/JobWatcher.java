@@ -112,7 +112,7 @@ public final class JobWatcher implements AutoCloseable {
             try {
                 JobUpdates updates = client.updates(List.copyOf(asked.keySet()), TURN, withProgress);
                 asked.forEach((job, watch) -> update(job, watch, updates));
-                updates.unknown().forEach(job -> end(job, () -> unknown(job)));
+                updates.unknown().forEach(job -> end(job, () -> ask(job)));
                 Uninterruptibles.sleepUninterruptibly(
                         PAUSE_PER_JOB.multipliedBy(Math.min(asked.size(), MOST_JOBS_PAUSED_FOR)));
             } catch (RuntimeException | Error failure) {
@@ -153,17 +153,9 @@ public final class JobWatcher implements AutoCloseable {
     private Result ask(String job) {
         try {
             return client.result(job, Duration.ZERO);
-        } catch (UnknownJobException _) {
-            return unknown(job);
-        }
-    }
+        } catch (UnknownJobException e) { return new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage())); } }
 
-    private static Result unknown(String job) {
-        return new Result.Unanswered(
-                job, job, Status.INVALID, String.valueOf(new UnknownJobException(job).getMessage()));
-    }
-
-    private Model model(String job) {
+private Model model(String job) {
         return ModelReader.read(client.sources(job));
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.leader;
 
+import org.reachline.catalog.HistoryGaps;
 import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -254,7 +255,7 @@ private void wake(String job) {
     }
 
     private LedgerEntry entry(String job) {
-        return ledger.find(job).orElseThrow(() -> new UnknownJobException(job));
+        return ledger.find(job).orElseThrow(() -> HistoryGaps.olderDisk(catalog).map(disk -> new UnknownJobException(job, disk)).orElseGet(() -> new UnknownJobException(job)));
     }
 
     private Packed result(LedgerEntry entry) {

@@ -42,7 +42,7 @@ record Response(Kind kind, byte[] body) {
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
             case EndedTokenException _ -> new Response(Kind.ENDED_TOKEN, new byte[0]);
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
-            case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(unknown.job()));
+            case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(String.valueOf(unknown.getMessage())));
             case IOException _, UnreadableException _ ->
                 new Response(Kind.UNAVAILABLE, Cbor.write("the leader has just lost its lead"));
             case Throwable other ->
@@ -67,7 +67,7 @@ record Response(Kind kind, byte[] body) {
             case ENDED_TOKEN -> throw new EndedTokenException();
             case HELD_BACK -> throw new UnavailableException("this node is busy with other results");
             case MISSING_PARTS -> throw new MissingPartsException(List.of(Cbor.read(body, String[].class)));
-            case UNKNOWN_JOB -> throw new UnknownJobException(Cbor.read(body, String.class));
+            case UNKNOWN_JOB -> throw UnknownJobException.asTold("", Cbor.read(body, String.class));
             case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));
         };
     }

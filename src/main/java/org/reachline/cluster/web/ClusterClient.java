@@ -195,8 +195,7 @@ public final class ClusterClient implements AutoCloseable {
             throw new UnknownJobException(job);
         }
         HttpResponse<byte[]> response = members.send(prefix + "/" + job + suffix, body, wait);
-        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
-            throw new UnknownJobException(job);
+        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) { throw UnknownJobException.asTold(job, Replies.Problem.in(response));
         }
         return body(response);
     }

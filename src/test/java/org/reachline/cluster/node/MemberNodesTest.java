@@ -1,5 +1,12 @@
 package org.reachline.cluster.node;
 
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Test;
@@ -19,7 +26,7 @@ import org.reachline.testing.ReservedPorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 @Timeout(120)
-class ChangedMembersTest {
+class MemberNodesTest {
 @TempDir Path folder;
 
 private final int port = ReservedPorts.take(3);
@@ -27,7 +34,7 @@ private final Peer a = peer("a", 0);
 private final Peer b = peer("b", 1);
 private final Peer c = peer("c", 2);
 
-ChangedMembersTest() throws IOException {}
+
 
 @Test
 void nodesThatKnowOnlyTheReplacedMemberFindItsSuccessor() throws Exception {
@@ -52,6 +59,34 @@ ClusterStatus status = awaitStatus(member, each -> each.nodes().size() == 3 && e
 
 assertThat(StatusReport.of(status, List.of())).containsPattern("\nc .* catalog, DOWN").doesNotContain("MOVED");
 }
+}
+
+@Test
+void aWitnessOfTheOnlyMembersOlderDiskEndsItsTokensAndItsSilence() throws Exception {
+ClusterFile cluster = form(a);
+try (Node member = start(cluster, a); NettyTransport witness = NettyTransport.forCaller(cluster.credentials())) {
+awaitStatus(member, _ -> true);
+member.jobs().addToken("ada", "before").join();
+assertThatThrownBy(member.jobs().spec("job")::join).hasRootCauseMessage("no such job: job");
+
+new CatalogRequest.Testify("b", new Reach(GroupId.NONE, new Position(1, 5), 1_000), new Reach(GroupId.NONE, new Position(1, 9), 2_000)).call(witness, a, Duration.ofMinutes(1));
+
+assertThatThrownBy(member.jobs().spec("job")::join).hasMessageContainingAll("may be missing", "1970-01-01T00:00:01Z");
+member.jobs().addToken("ada", "after").join();
+assertThat(List.of("before", "after")).filteredOn(token -> member.jobs().admitsToken(token).join()).containsExactly("after");
+}
+}
+
+@Test
+@StdIo
+void aRevokedNameIsLoggedOnlyIfItHadAToken(StdErr log) throws Exception {
+try (Node member = start(form(a), a)) {
+awaitStatus(member, _ -> true);
+member.jobs().addToken("ada", "digest").join();
+member.jobs().revokeTokens("ada", "1").join();
+member.jobs().revokeTokens("c0de".repeat(16), "2").join();
+}
+assertThat(log.capturedString()).contains("the tokens of ada").doesNotContain("c0dec0de");
 }
 
 private static void awaitReady(Peer member, NettyTransport operator) throws InterruptedException {

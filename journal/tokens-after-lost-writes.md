@@ -24,11 +24,31 @@ A member marks its copy when it seeds it, and whenever it has caught up. It vouc
 Every acknowledged write is on a majority, so none is lost unless a majority does not vouch. Then the seed gets a key under `catalog/gap/`, which counts as a revocation of everyone.
 It is in the seed, so no crash can leave a catalog that serves without it. Dropping the grants from the seed was the first plan, but `revoke` must still know the name.
 
-Copies of 0.5.0 have no mark, and an upgrade must keep their tokens. So the first start of a later release marks them, if the earlier one has used that data folder.
+## Whose a mark is
 
-**What is left.** A disk that is put back to a snapshot keeps its mark, and so does an old folder that is moved away and back. If that happens to most members, nothing that they hold has heard of the revocation.
-The same holds for a majority that serves on, cut off, beside a recovered catalog. The token then works until the copies are merged, or for good if the revocation lies in a damaged part of the only log that has it. `TokenHistoryTest` has the first as a known issue, and `TokenLedgerTest` the last.
-A whole data folder of 0.5.0 that is put back looks like an upgrade, and keeps its tokens too. `TokensTest` has that as a known issue, with a folder whose marks it removes.
+A move or a hard link keeps a mark. The first design therefore made marks void wherever it met a copy that had become old, and marked a copy of 0.5.0 at the first start.
+Testers broke it three times: a copy that is out of reach cannot be made void, and a first start may be refused at many points.
+
+Now the file `DATA/catalog-marks` names the marks that are the node's own, and nothing is ever made void. A seed adds its mark, and a member that has caught up keeps only its newest.
+A data folder without that file believes only copies without a mark. So an upgrade is no step of its own, and nothing can use it up. A new data folder starts with an empty list.
+A copy without a mark is not believed if its label was last changed before its birth, which gives away `cp -a`, `tar` and `rsync -a`.
+
+It costs two small synced writes when a member catches up. A catalog that is moved into another data folder now counts as copied.
+
+## Holes in a merged log
+
+Nothing tells what a damaged entry held. To end all tokens at every damaged leftover would let one bad disk of three do that after a power cut, so that was dropped on paper.
+A hole can hide a revocation only in a copy that went its own way. Gaps, grants and revocations are never deleted, so one that the catalog lacks shows that, and all tokens then end.
+Every recovery and restore leaves a gap on its side, so this covers all forks but those of the next section.
+
+## What is left, and why
+
+- **Snapshots of most members' whole disks.** All that these nodes can read is what they read at the start that followed the snapshot, where the tokens had to work. Only ending the tokens at every founding would do.
+  An only member is now told by any node that saw more, and then ends them. `TokenHistoryTest` has the rest as a known issue.
+- **A whole data folder of 0.5.0 that is moved back, or copied without its dates,** looks like an upgrade. `BirthmarksTest` has that as a known issue.
+- **A majority that serves on, cut off, beside a recovered catalog** hears of nothing until the two are merged.
+- **An old secret.** The restore empties every `DATA`, and puts the old connection file on all nodes. That is the very input of a restore with no change of secret, in which that secret must work.
+  A restore that always drew a new secret would have to reach the files of all nodes and operators. `TokensTest` has it as a known issue.
 
 ## Open requests
 

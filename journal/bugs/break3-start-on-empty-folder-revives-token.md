@@ -1,8 +1,8 @@
-# A revoked token returns if the node started once on the emptied folder
+# A revoked token returned if the node had started once on the emptied folder
 
-Case `break3-start-on-empty-folder-revives-token`, found by a tester that is a model. **It is open.**
+Case `break3-start-on-empty-folder-revives-token`, found by a tester that is a model.
 
-- **How it shows:** The backup of the only member is its original folder. The node starts on the emptied `DATA` before that is moved back. The revoked token gets 200.
-- **Cause:** A mark is made void only in a data folder that no node has used.
-- **Fix:** None was tried yet. This is the third form of one mistake, so the data folder should record which mark is its own.
-- **Test:** `UpgradeMarksTest.norIsItIfANodeHasStartedOnThatFolder`, expected to fail.
+- **How it showed:** The backup of the only member was its original folder. The node started on the emptied `DATA` before that was moved back. The revoked token got 200.
+- **Cause:** A mark was made void only in a data folder that no node had used.
+- **Fix:** [The data folder names its own marks](../tokens-after-lost-writes.md#whose-a-mark-is), which also has the cost.
+- **Test:** `BirthmarksTest`, which replaces `UpgradeMarksTest` and `BirthmarkTest`, and `TokenHistoryTest.noRevokedTokenReturnsWithTheOriginalFoldersOfAllMembers`.

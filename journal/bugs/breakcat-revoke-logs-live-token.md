@@ -7,3 +7,6 @@ Case `breakcat-revoke-logs-live-token`. Found by a tester, which was a model.
 - **Fix:** So are the names of tokens, files, links and constants, and all else that is asked of a model.
 - **Test:** `CredentialFilterTest.theyAreNoNames`.
 - **Cost:** None known.
+
+A token that was given as only its 64 digits was still logged. Those are a valid name, so it is not refused: a name is now logged only if it had a token
+(the first test of `TokensTest`). It is still stored in the catalog's private files, which no request serves.

@@ -9,3 +9,6 @@ Case `operator-K12-one-dead-one-restart`, found by a tester that is a model. **S
 **What was done.** Nothing is lost, and `catalog recover` keeps the better of the two copies. The log line now names that command. Five members bear one dead and one restart.
 
 **Test.** `UnavoidableLossTest.oneOfThreeMayRestartWhileAnotherIsDead`, expected to fail.
+
+**After a power cut (KH2)** the same holds for any size. Let A, B and C of five acknowledge a write. A stays down, and B and C, a minority, return on older disks. The four then see just what they see
+if that write was never made. To go on would give up the promise that a minority of the disks may be lost. `UnavoidableLossTest.fourOfFiveGoOnAfterAPowerCut` is expected to fail.

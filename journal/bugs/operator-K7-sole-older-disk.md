@@ -8,4 +8,8 @@ Case `operator-K7-sole-older-disk`, found by a tester that is a model. **Still o
 
 **What was done.** The member logs when its copy last changed each time it starts to lead. It never leads in a term again.
 
+Where another node has seen a later position, its word is now written to the catalog as a gap. All tokens end, and the reply for an unknown job says that it may be missing, and since when
+(`MemberNodesTest.aWitnessOfTheOnlyMembersOlderDiskEndsItsTokensAndItsSilence`). Its status stays 404: nothing tells a lost id from a mistyped or expired one, and the disk may never return.
+Until the witness has called, some seconds after both are up, the reply is as before. Clients remember no position, so they are no witnesses.
+
 **Test.** `UnavoidableLossTest.theOnlyMemberOnAnOlderDiskDeniesNothing`, expected to fail.

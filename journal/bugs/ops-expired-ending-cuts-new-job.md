@@ -15,5 +15,4 @@ in the leftover takes the place of a cancelled or failed one, and runs.
 
 **Limit.** Which submission is the later goes by the leaders' dates.
 
-**Two promises conflict.** A tester, which is a model, showed that a job which the catalog had shown as cancelled then runs again (`breakcat-merge-reopens-final-result`). The two submissions have one id,
-so either the earlier's final result changes, or the later is ended by a cancellation that nobody gave it. The second loses a verdict, so the first was kept. The cancellation stays among the other endings.
+**It went too far.** A mere repeat reopened a job too: see [that case](breakcat-merge-reopens-final-result.md).

@@ -18,6 +18,25 @@ class GuardTest {
     @TempDir
     Path root;
 
+    /** A recovery takes the guard away: it trusts the disks that answer. */
+    @Test
+    void withoutTheGuardAnOlderDiskLosesAnAcknowledgedWrite() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            bringBackAnOlderDisk(group);
+            group.admin().recover(List.of(), true);
+            assertThat(group.get("job")).isEqualTo("old");
+        }
+    }
+
+    @Test
+    void withoutTheGuardAWipedDiskLosesEverything() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            bringBackAWipedDisk(group);
+            group.admin().recover(List.of(), true);
+            assertThat(group.get("job")).isEqualTo("absent");
+        }
+    }
+
     @Test
     void anOlderDiskWaitsForTheHolderOfTheLastWrite() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {

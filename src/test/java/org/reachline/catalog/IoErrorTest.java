@@ -213,6 +213,12 @@ class IoErrorTest {
             group.put("late", "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes()));
             awaitTrue(() -> Files.notExists(snapshot));
             group.stop(group.names);
+            // As a purge of the log does, so that only the snapshot has the write.
+            for (Path file : group.files("a")) {
+                if (file.toString().contains("/current/log_")) {
+                    Files.delete(file);
+                }
+            }
 
             group.restore("b");
             preventWrites(disks, "a");

@@ -73,14 +73,14 @@ class OtherReleaseTest {
                 group.start(node, rewritten);
             }
             Transport operator = group.network.join("operator");
-            awaitTrue(() -> acceptsAnyListedCopy(operator, MemoryNetwork.peer(node))
+            awaitTrue(() -> (startsFirst || acceptsAnyListedCopy(operator, MemoryNetwork.peer(node)))
                     && group.leads().size() == 1
                     && group.get("job/1").equals("kept")
                     && group.get("job/2").equals("kept"));
         }
     }
 
-    /** A copy without a certificate that shares no job with the catalog needs the operator's word. */
+    /** A copy without a certificate that shares no job with the catalog needs the operator's word. One that has started first has a certificate. */
     private static boolean acceptsAnyListedCopy(Transport operator, Peer holder) {
         try {
             for (Leftover leftover : LeftoverExchange.heldBy(operator, holder)) {

@@ -1,9 +1,9 @@
 package org.reachline.catalog;
 
-import java.time.Duration;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,10 +89,13 @@ final class BatchingLead implements Catalog.Lead {
 
     @Override
     public boolean hears(String member) {
-        return replica.hears(member); }
+        return replica.hears(member);
+    }
 
-@Override
-public Duration outage(String member) { return replica.outage(member); }
+    @Override
+    public Duration outage(String member) {
+        return replica.outage(member);
+    }
 
     @Override
     public long freeBytes() {

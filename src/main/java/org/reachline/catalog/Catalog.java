@@ -23,8 +23,10 @@ public interface Catalog {
 
     List<Peer> members();
 
-/** Returns the members of the newest list that this node has heard of, be it a member or not. */
-default List<Peer> listedMembers() { return List.of(); }
+    /** Returns the members of the newest list that this node has heard of, be it a member or not. */
+    default List<Peer> listedMembers() {
+        return List.of();
+    }
 
     /** One unbroken period of leadership. Once it has ended, or a write has failed, all its futures fail. */
     interface Lead {
@@ -53,9 +55,11 @@ default List<Peer> listedMembers() { return List.of(); }
         }
 
         /** Returns for how long all calls to a member have failed. */
-default Duration outage(String member) { return Duration.ZERO; }
+        default Duration outage(String member) {
+            return Duration.ZERO;
+        }
 
-/** Completes once a majority has confirmed, after this call, that this lead stands. */
+        /** Completes once a majority has confirmed, after this call, that this lead stands. */
         CompletableFuture<Void> confirm();
 
         /** Applies all changes or none, in the order of the calls. After a failure the changes may still apply. */

@@ -36,7 +36,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
 
     private final Seat seat;
-private final LocalCopyManager copies;
+    private final LocalCopyManager copies;
     private final ReplicaRunner runner;
     private final ReplicaSupervisor supervisor;
     private final CatalogRequestHandler handler;
@@ -135,10 +135,12 @@ private final LocalCopyManager copies;
     }
 
     @Override
-public List<Peer> listedMembers() { return seat.roster().map(roster -> roster.group().members()).orElse(List.of()); }
+    public List<Peer> listedMembers() {
+        return seat.roster().map(roster -> roster.group().members()).orElse(List.of());
+    }
 
-@Override
-public void close() {
+    @Override
+    public void close() {
         handler.close();
         supervisor.close();
     }

@@ -77,7 +77,6 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Start _,
                     CatalogRequest.Probe _,
                     CatalogRequest.Canvass _,
-                    
                     CatalogRequest.ConfirmLeader _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
@@ -85,7 +84,8 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Raft _,
                     CatalogRequest.Regroup _,
                     CatalogRequest.Succession _,
-                    CatalogRequest.Get _, CatalogRequest.Testify _,
+                    CatalogRequest.Get _,
+                    CatalogRequest.Testify _,
                     CatalogRequest.StartEmpty _ -> writes;
         };
         return CompletableFuture.completedFuture(request).thenComposeAsync(this::reply, thread);
@@ -122,7 +122,9 @@ final class CatalogRequestHandler implements AutoCloseable {
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
                 case CatalogRequest.ConfirmLeader _ -> confirmLeader();
                 case CatalogRequest.Testify testimony -> {
-                    OlderDiskWatch.report(testimony); yield HistoryGaps.note(requireLead(), replica().group(), testimony).thenApply(_ -> true);
+                    OlderDiskWatch.report(testimony);
+                    yield HistoryGaps.note(requireLead(), replica().group(), testimony)
+                            .thenApply(_ -> true);
                 }
                 case CatalogRequest.Probe _ -> probe.start();
                 case CatalogRequest.StartEmpty(Roster roster) -> {

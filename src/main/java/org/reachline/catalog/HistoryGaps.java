@@ -1,18 +1,18 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.GroupId;
-import com.google.common.primitives.Longs;
-import java.util.concurrent.CompletableFuture;
-import java.time.Instant;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
+import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
 
@@ -23,7 +23,7 @@ import org.reachline.platform.transport.Peer;
 public final class HistoryGaps {
     public static final String PREFIX = "catalog/gap/";
 
-private static final String WITNESSED = PREFIX + "witnessed-";
+    private static final String WITNESSED = PREFIX + "witnessed-";
 
     private HistoryGaps() {}
 
@@ -33,17 +33,20 @@ private static final String WITNESSED = PREFIX + "witnessed-";
     }
 
     /** Notes that a group of one member has started on an older disk. Its first witness is enough. */
-static CompletableFuture<Void> note(Catalog.Lead lead, GroupId group, CatalogRequest.Testify testimony) {
-String key = WITNESSED + group.serial();
-return lead.get(key).isPresent() ? lead.confirm() : lead.write(Map.of(key, Longs.toByteArray(testimony.origin().changedAtMillis())), Set.of());
-}
+    static CompletableFuture<Void> note(Catalog.Lead lead, GroupId group, CatalogRequest.Testify testimony) {
+        String key = WITNESSED + group.serial();
+        return lead.get(key).isPresent()
+                ? lead.confirm()
+                : lead.write(Map.of(key, Longs.toByteArray(testimony.origin().changedAtMillis())), Set.of());
+    }
 
-/** Returns when that disk had last changed, for the latest such start. */
-public static Optional<Instant> olderDisk(Catalog.Lead lead) {
-return Optional.ofNullable(lead.scan(WITNESSED).lastEntry()).map(gap -> Instant.ofEpochMilli(Longs.fromByteArray(gap.getValue())));
-}
+    /** Returns when that disk had last changed, for the latest such start. */
+    public static Optional<Instant> olderDisk(Catalog.Lead lead) {
+        return Optional.ofNullable(lead.scan(WITNESSED).lastEntry())
+                .map(gap -> Instant.ofEpochMilli(Longs.fromByteArray(gap.getValue())));
+    }
 
-/** There is none if every majority of the members has one that vouches for its copy of the source's group. */
+    /** There is none if every majority of the members has one that vouches for its copy of the source's group. */
     static boolean followsFrom(CopySummary source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
         Predicate<Peer> vouches = member -> requireNonNull(replies.get(Group.addressOf(member))).copies().stream()
                 .anyMatch(held -> held.vouched() && held.copy().group().equals(source.group()));

@@ -37,8 +37,9 @@ final class OlderDiskWatch {
                 && before.changedAtMillis() != run.origin().changedAtMillis()) {
             var testimony = new CatalogRequest.Testify(transport.self().name(), run.origin(), before);
             report(testimony);
-            var _ = testimony.call(transport, member.node(), Census.TIMEOUT); }
-seen = run.now();
+            var _ = testimony.call(transport, member.node(), Census.TIMEOUT);
+        }
+        seen = run.now();
         folder.writeWitnessed(run.now());
     }
 

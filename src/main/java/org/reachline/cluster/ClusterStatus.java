@@ -19,7 +19,8 @@ import org.reachline.platform.transport.Peer;
 public record ClusterStatus(
         String leader,
         List<String> catalog,
-        List<String> down, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> broken,
+        List<String> down,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> broken,
         List<NodeStatus> nodes,
         List<LostNode> lost,
         Backlog backlog,
@@ -28,7 +29,7 @@ public record ClusterStatus(
     public ClusterStatus {
         down = Objects.requireNonNullElse(down, List.of());
         broken = Objects.requireNonNullElse(broken, List.of());
-leftovers = Objects.requireNonNullElse(leftovers, List.of());
+        leftovers = Objects.requireNonNullElse(leftovers, List.of());
     }
 
     /**

@@ -116,7 +116,7 @@ class DamagedLeftoverTest {
                 TestGroup.flipByte(file, at);
             }
         }
-        assertThat(leftovers().open(copy).sizes("")).containsOnlyKeys("early", "before", "late");
+        assertThat(leftovers().open(copy).sizes("")).containsOnlyKeys("early", "before", "late", Salvage.INCOMPLETE);
         Files.delete(filesOf(copy, Set.of(Part.MARK)).getFirst());
 
         LocalLeftovers leftovers = leftovers();

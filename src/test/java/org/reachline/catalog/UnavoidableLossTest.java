@@ -68,7 +68,7 @@ class UnavoidableLossTest {
             group.start(List.of("a", "worker"));
 
             awaitTrue(() -> log.capturedString().contains("has started on an older disk"));
-await(() -> group.member("a").lead().flatMap(HistoryGaps::olderDisk));
+            await(() -> group.member("a").lead().flatMap(HistoryGaps::olderDisk));
         }
     }
 
@@ -112,36 +112,48 @@ await(() -> group.member("a").lead().flatMap(HistoryGaps::olderDisk));
     }
 
     @Test
-@KnownIssue(because = "members that are cut off look like members that are gone", failsWith = "the majority's write")
-void aRecoveryBesideAMajorityDeniesNothing() throws Exception {
-try (TestGroup group = new TestGroup(root, 3)) {
-group.awaitAllCaughtUp();
-group.stop("a");
-for (String name : group.except("a")) { group.network.cut(name, "a"); group.network.cut("a", name); group.network.cut(name, "operator"); }
-group.put("job", "acknowledged");
-group.start("a");
+    @KnownIssue(
+            because = "members that are cut off look like members that are gone",
+            failsWith = "the majority's write")
+    void aRecoveryBesideAMajorityDeniesNothing() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            for (String name : group.except("a")) {
+                group.network.cut(name, "a");
+                group.network.cut("a", name);
+                group.network.cut(name, "operator");
+            }
+            group.put("job", "acknowledged");
+            group.start("a");
 
-group.admin().recover(List.of(), false);
+            group.admin().recover(List.of(), false);
 
-assertThat(await(group.member("a")::lead).get("job")).as("the majority's write").isPresent();
-}}
+            assertThat(await(group.member("a")::lead).get("job"))
+                    .as("the majority's write")
+                    .isPresent();
+        }
+    }
 
-@Test
-@KnownIssue(because = "two of the four disks may be older ones", failsWith = "the members that are awaited")
-void fourOfFiveGoOnAfterAPowerCut() throws IOException {
-try (TestGroup group = new TestGroup(root, 5)) {
-group.awaitAllCaughtUp();
-group.stop(group.names);
+    @Test
+    @KnownIssue(because = "two of the four disks may be older ones", failsWith = "the members that are awaited")
+    void fourOfFiveGoOnAfterAPowerCut() throws IOException {
+        try (TestGroup group = new TestGroup(root, 5)) {
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
 
-group.start(group.except("e"));
-group.runningNames().forEach(name -> await(() -> group.standing(name)));
-LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+            group.start(group.except("e"));
+            group.runningNames().forEach(name -> await(() -> group.standing(name)));
+            LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
 
-assertThat(group.runningNames()).as("a run without the members that are awaited").anyMatch(name -> group.run(name).isPresent());
-}}
+            assertThat(group.runningNames())
+                    .as("a run without the members that are awaited")
+                    .anyMatch(name -> group.run(name).isPresent());
+        }
+    }
 
-@Test
-@KnownIssue(because = "its disk may be an older one", failsWith = "counts again")
+    @Test
+    @KnownIssue(because = "its disk may be an older one", failsWith = "counts again")
     void oneOfThreeMayRestartWhileAnotherIsDead() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.awaitAllCaughtUp();

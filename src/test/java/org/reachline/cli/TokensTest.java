@@ -83,6 +83,11 @@ class TokensTest {
 
         run("token", "revoke", "Ada Müller", OPERATOR).expect(0);
         assertThat(run("token", "revoke", "ada", OPERATOR).expect(2).err()).contains("no token of ada");
+        run("token", "revoke", "c0de".repeat(16), OPERATOR).expect(2);
+        assertThat(CommandRun.launch(folder, "grep", "-r", "the tokens of", "cluster/logs")
+                        .out())
+                .contains("Ada")
+                .doesNotContain("c0dec0de");
         assertThat(cluster.catalog()).allMatch(member -> send(member, "/", token, null) == 401);
         stop();
         assertThat(storedText()).contains("tokens/grant/").doesNotContain(token.substring(token.lastIndexOf('.')));

@@ -18,7 +18,7 @@ final class Membership {
     private final Admission admission;
     private final Supplier<Position> logEnd;
     private final Elections elections;
-private volatile boolean goesByLog;
+    private volatile boolean goesByLog;
 
     Membership(RaftServer.Division division, Admission admission, Supplier<Position> logEnd) {
         this.division = division;
@@ -28,9 +28,11 @@ private volatile boolean goesByLog;
     }
 
     /** A log that has closed does not bring the members of the admission back. */
-Group group() {
-if (hasReachedFloor()) { goesByLog = true; }
-return goesByLog ? logged() : admission.members();
+    Group group() {
+        if (hasReachedFloor()) {
+            goesByLog = true;
+        }
+        return goesByLog ? logged() : admission.members();
     }
 
     /** Returns the members unless a change of them is under way. */

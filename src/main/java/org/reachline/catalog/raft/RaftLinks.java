@@ -53,7 +53,7 @@ final class RaftLinks implements RaftServerRpc {
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Map<String, Boolean> answers = new ConcurrentHashMap<>();
-private final Map<String, Long> failingSinceNanos = new ConcurrentHashMap<>();
+    private final Map<String, Long> failingSinceNanos = new ConcurrentHashMap<>();
 
     RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine) {
         this.transport = transport;
@@ -89,9 +89,12 @@ private final Map<String, Long> failingSinceNanos = new ConcurrentHashMap<>();
     }
 
     /** Returns for how long all calls to a member have failed. */
-Duration outage(String member) { long nowNanos = System.nanoTime(); return Duration.ofNanos(nowNanos - failingSinceNanos.getOrDefault(member, nowNanos)); }
+    Duration outage(String member) {
+        long nowNanos = System.nanoTime();
+        return Duration.ofNanos(nowNanos - failingSinceNanos.getOrDefault(member, nowNanos));
+    }
 
-/** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
+    /** Ratis's election ends for good if it cannot store its vote, and leaves a candidate that asks nobody. */
     boolean hasStoppedCanvassing(boolean isCandidate) {
         return idleLooks.updateAndGet(looks -> isCandidate ? looks + 1 : 0) > MAX_IDLE_LOOKS;
     }
@@ -172,7 +175,11 @@ Duration outage(String member) { long nowNanos = System.nanoTime(); return Durat
                 .send(transport, peer, TIMEOUT)
                 .whenComplete((_, failure) -> {
                     answers.put(name, failure == null);
-if (failure == null) { failingSinceNanos.remove(name); } else { failingSinceNanos.putIfAbsent(name, System.nanoTime()); }
+                    if (failure == null) {
+                        failingSinceNanos.remove(name);
+                    } else {
+                        failingSinceNanos.putIfAbsent(name, System.nanoTime());
+                    }
                     if (isNewcomer) {
                         setbacks.note(failure);
                     }

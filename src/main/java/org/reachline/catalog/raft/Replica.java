@@ -1,6 +1,5 @@
 package org.reachline.catalog.raft;
 
-import java.time.Duration;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -8,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -154,9 +154,11 @@ public final class Replica implements AutoCloseable {
         return member.equals(self.name()) || links.hasAnsweredLastCall(member);
     }
 
-    public Duration outage(String member) { return links.outage(member); }
+    public Duration outage(String member) {
+        return links.outage(member);
+    }
 
-/** Returns the members. While one is added or removed, that one is among them. */
+    /** Returns the members. While one is added or removed, that one is among them. */
     public Group members() {
         return membership.group();
     }

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -28,9 +29,9 @@ public record Salvage(Table table, boolean whole) {
     public static final String UNCONFIRMED = "catalog/unconfirmed/";
 
     /** Is in the table unless the copy is whole. */
-public static final String INCOMPLETE = "catalog/incomplete";
+    public static final String INCOMPLETE = "catalog/incomplete";
 
-public static Salvage of(Copy copy, GroupId group) throws IOException {
+    public static Salvage of(Copy copy, GroupId group) throws IOException {
         StoredCopy stored;
         try {
             stored = StoredCopy.read(copy, group);
@@ -64,8 +65,10 @@ public static Salvage of(Copy copy, GroupId group) throws IOException {
                 }
             }
         }
-        if (!whole) { table.apply(Changes.encode(Map.of(INCOMPLETE, new byte[0]), Set.of()), table.changedAtMillis()); }
-return new Salvage(table, whole);
+        if (!whole) {
+            table.apply(Changes.encode(Map.of(INCOMPLETE, new byte[0]), Set.of()), table.changedAtMillis());
+        }
+        return new Salvage(table, whole);
     }
 
     /** Leaves out the rest of a write whose first parts are lost. */

@@ -153,9 +153,12 @@ public final class JobWatcher implements AutoCloseable {
     private Result ask(String job) {
         try {
             return client.result(job, Duration.ZERO);
-        } catch (UnknownJobException e) { return new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage())); } }
+        } catch (UnknownJobException e) {
+            return new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
 
-private Model model(String job) {
+    private Model model(String job) {
         return ModelReader.read(client.sources(job));
     }
 }

@@ -78,8 +78,10 @@ public final class StatusReport {
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             Peer peer = node.peer();
             boolean broken = status.broken().contains(peer.name());
-String asMember = broken ? absence(peer.name(), status) : "catalog";
-String role = status.down().contains(peer.name()) && !broken ? "MOVED" : silent.remove(peer.name()) ? asMember : "";
+            String asMember = broken ? absence(peer.name(), status) : "catalog";
+            String role = status.down().contains(peer.name()) && !broken
+                    ? "MOVED"
+                    : silent.remove(peer.name()) ? asMember : "";
             table.add(
                     peer.name(),
                     peer.machine(),

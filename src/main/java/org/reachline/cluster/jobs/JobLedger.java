@@ -51,7 +51,7 @@ public final class JobLedger {
     private final JobAdmission admission;
     private final SourceParts parts;
     private final UptimeClock uptime;
-private final Duration defaultRetention;
+    private final Duration defaultRetention;
     private final Map<String, LedgerEntry> entries = new HashMap<>();
     private final JobOrder order = new JobOrder();
 
@@ -70,7 +70,7 @@ private final Duration defaultRetention;
         admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
-defaultRetention = limits.retention();
+        defaultRetention = limits.retention();
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
         Set<String> merged = lead.sizes(PLACED_JOB).keySet();
         lead.sizes(JOB).keySet().stream()
@@ -128,7 +128,7 @@ defaultRetention = limits.retention();
      * ConflictException} if its id is another check's, and then changes nothing.
      *
      * @param itsRetention that of the leftover, if it has stored one
- * @return false if it must be called again once the writes so far are durable
+     * @return false if it must be called again once the writes so far are durable
      */
     boolean adopt(LeftoverJob found, Optional<Duration> itsRetention) {
         String id = found.stored().job().id();
@@ -138,7 +138,9 @@ defaultRetention = limits.retention();
         }
         Map<String, byte[]> puts = new HashMap<>();
         Set<String> deletes = new HashSet<>();
-        LedgerEntry entry = known == null || givesWay(known, found, itsRetention.orElse(defaultRetention)) ? enter(found, puts) : known;
+        LedgerEntry entry = known == null || givesWay(known, found, itsRetention.orElse(defaultRetention))
+                ? enter(found, puts)
+                : known;
         if (known != null && !known.equals(entry)) {
             endings.demote(known.job(), puts, deletes);
             remove(known, deletes);
@@ -247,8 +249,7 @@ defaultRetention = limits.retention();
     }
 
     private boolean givesWay(LedgerEntry entry, LeftoverJob found, Duration retention) {
-        return entry.ended().isDone()
-                && found.supersedes(entry.job(), endings.endRecord(entry.job()), retention);
+        return entry.ended().isDone() && found.supersedes(entry.job(), endings.endRecord(entry.job()), retention);
     }
 
     private void keepAsLongAs(LedgerEntry entry, LeftoverJob found, Map<String, byte[]> puts) {

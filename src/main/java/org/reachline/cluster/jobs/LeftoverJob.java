@@ -41,16 +41,18 @@ record LeftoverJob(
     }
 
     /**
- * Tells whether this has the answer that a job with its id ended without, or is still owed one. A submission within that job's retention is
- * owed none: it only repeats that job's, and one catalog would have answered it with that ending.
- */
-boolean supersedes(JobRecord other, EndRecord othersEnd, Duration retention) {
-return confirmed && othersEnd.status() != Status.COMPLETE
-&& ending.map(own -> own.brief().status() == Status.COMPLETE && (isSameSubmissionAs(other) || isLaterSubmissionThan(other)))
-.orElse(stored.job().submittedMillis() - othersEnd.endedMillis() >= retention.toMillis());
-}
+     * Tells whether this has the answer that a job with its id ended without, or is still owed one. A submission within that job's retention is
+     * owed none: it only repeats that job's, and one catalog would have answered it with that ending.
+     */
+    boolean supersedes(JobRecord other, EndRecord othersEnd, Duration retention) {
+        return confirmed
+                && othersEnd.status() != Status.COMPLETE
+                && ending.map(own -> own.brief().status() == Status.COMPLETE
+                                && (isSameSubmissionAs(other) || isLaterSubmissionThan(other)))
+                        .orElse(stored.job().submittedMillis() - othersEnd.endedMillis() >= retention.toMillis());
+    }
 
-long bytes() {
+    long bytes() {
         return record.length
                 + parts.values().stream().mapToLong(part -> part.length).sum()
                 + allEndings().stream()

@@ -66,7 +66,6 @@ public final class TokenLedger {
         this.environment = environment;
         lead.scan(GRANT).forEach((key, record) -> grants.put(key, Records.read(record, Grant.class)));
         lead.scan(REVOCATION).forEach(this::noteRevocation);
-        
     }
 
     /** Returns the record that stands in for a revocation whose name cannot be read. */
@@ -114,8 +113,12 @@ public final class TokenLedger {
     }
 
     private Stream<Map.Entry<String, Revocation>> revocationsOf(String owner) {
-// A witness may add a gap during the lead.
-for (String gap : HistoryGaps.of(lead)) { if (!revocations.contains(EVERYONE, gap)) { noteRevocation(gap, revocationOfEveryone()); } }
+        // A witness may add a gap during the lead.
+        for (String gap : HistoryGaps.of(lead)) {
+            if (!revocations.contains(EVERYONE, gap)) {
+                noteRevocation(gap, revocationOfEveryone());
+            }
+        }
         return Stream.of(OwnerNames.comparable(owner), EVERYONE)
                 .flatMap(name -> revocations.row(name).entrySet().stream());
     }

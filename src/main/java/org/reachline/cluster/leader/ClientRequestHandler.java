@@ -1,7 +1,5 @@
 package org.reachline.cluster.leader;
 
-import org.reachline.catalog.HistoryGaps;
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,9 +10,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.check.Result;
@@ -52,9 +52,9 @@ public final class ClientRequestHandler {
     private static final Duration REBOOT = Duration.ofMinutes(5);
 
     /** A member whose worker has joined is not called down sooner. */
-private static final Duration OPENING_A_COPY = Duration.ofSeconds(10);
+    private static final Duration OPENING_A_COPY = Duration.ofSeconds(10);
 
-/** One reply takes no further result once it holds this much. */
+    /** One reply takes no further result once it holds this much. */
     private static final int RESULT_BYTES_AT_ONCE = 2 << 20;
 
     private final Lead lead;
@@ -178,7 +178,10 @@ private static final Duration OPENING_A_COPY = Duration.ofSeconds(10);
     public CompletableFuture<ClusterStatus> status() {
         return confirmed(() -> new ClusterStatus(
                 lead.self().name(),
-                members(_ -> true), members(this::isDown), members(member -> isDown(member) && hasSession(member)),scheduler.nodes(),
+                members(_ -> true),
+                members(this::isDown),
+                members(member -> isDown(member) && hasSession(member)),
+                scheduler.nodes(),
                 lost.list(),
                 scheduler.backlog(),
                 scheduler.progress(),
@@ -193,14 +196,24 @@ private static final Duration OPENING_A_COPY = Duration.ofSeconds(10);
         }
     }
 
-    private List<String> members(Predicate<Peer> wanted) { return lead.catalogMembers().get().stream().filter(wanted).map(Peer::name).toList(); }
+    private List<String> members(Predicate<Peer> wanted) {
+        return lead.catalogMembers().get().stream()
+                .filter(wanted)
+                .map(Peer::name)
+                .toList();
+    }
 
-private boolean isDown(Peer member) {
-return !catalog.hears(member.name()) && (!hasSession(member) || catalog.outage(member.name()).compareTo(OPENING_A_COPY) > 0); }
+    private boolean isDown(Peer member) {
+        return !catalog.hears(member.name())
+                && (!hasSession(member) || catalog.outage(member.name()).compareTo(OPENING_A_COPY) > 0);
+    }
 
-private boolean hasSession(Peer member) { return scheduler.nodes().stream().anyMatch(node -> Group.addressOf(node.peer()).equals(Group.addressOf(member))); }
+    private boolean hasSession(Peer member) {
+        return scheduler.nodes().stream()
+                .anyMatch(node -> Group.addressOf(node.peer()).equals(Group.addressOf(member)));
+    }
 
-private void wake(String job) {
+    private void wake(String job) {
         waiting.forEach((end, jobs) -> {
             if (jobs.contains(job)) {
                 end.complete(null);
@@ -255,7 +268,10 @@ private void wake(String job) {
     }
 
     private LedgerEntry entry(String job) {
-        return ledger.find(job).orElseThrow(() -> HistoryGaps.olderDisk(catalog).map(disk -> new UnknownJobException(job, disk)).orElseGet(() -> new UnknownJobException(job)));
+        return ledger.find(job)
+                .orElseThrow(() -> HistoryGaps.olderDisk(catalog)
+                        .map(disk -> new UnknownJobException(job, disk))
+                        .orElseGet(() -> new UnknownJobException(job)));
     }
 
     private Packed result(LedgerEntry entry) {

@@ -33,9 +33,10 @@ public final class TokenRequestHandler implements TokenService {
     @Override
     public CompletableFuture<Boolean> revokeTokens(String owner, String request) {
         return tokens.revoke(owner, request).thenApply(known -> {
-// Any other text may be a part of a token that was pasted in place of a name.
-LOG.info("Revoked the tokens of {}", known ? owner : "an unknown name");
-return known; });
+            // Any other text may be a part of a token that was pasted in place of a name.
+            LOG.info("Revoked the tokens of {}", known ? owner : "an unknown name");
+            return known;
+        });
     }
 
     /** A deposed leader may know neither a new token nor a revocation, so a majority confirms the answer. */

@@ -42,7 +42,8 @@ record Response(Kind kind, byte[] body) {
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
             case EndedTokenException _ -> new Response(Kind.ENDED_TOKEN, new byte[0]);
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
-            case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(String.valueOf(unknown.getMessage())));
+            case UnknownJobException unknown ->
+                new Response(Kind.UNKNOWN_JOB, Cbor.write(String.valueOf(unknown.getMessage())));
             case IOException _, UnreadableException _ ->
                 new Response(Kind.UNAVAILABLE, Cbor.write("the leader has just lost its lead"));
             case Throwable other ->

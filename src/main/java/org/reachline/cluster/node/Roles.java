@@ -112,7 +112,7 @@ final class Roles implements EventLoop.Handler {
         });
         if (worker.leader().isEmpty()) {
             // After a recovery or a replacement, the worker may know none of the members.
-worker.alsoAsk(catalog.listedMembers());
+            worker.alsoAsk(catalog.listedMembers());
             catalog.leader().ifPresent(leader -> worker.receive(new Packet.Referral(leader)));
         }
     }

@@ -195,7 +195,8 @@ public final class ClusterClient implements AutoCloseable {
             throw new UnknownJobException(job);
         }
         HttpResponse<byte[]> response = members.send(prefix + "/" + job + suffix, body, wait);
-        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) { throw UnknownJobException.asTold(job, Replies.Problem.in(response));
+        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
+            throw UnknownJobException.asTold(job, Replies.Problem.in(response));
         }
         return body(response);
     }

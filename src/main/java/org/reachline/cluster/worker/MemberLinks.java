@@ -46,12 +46,18 @@ final class MemberLinks {
     }
 
     /** A leader whose part of the catalog has just closed names no members. */
-void learn(List<Peer> current) {
-if (!current.isEmpty()) { members = current; add(firstMembers); } }
+    void learn(List<Peer> current) {
+        if (!current.isEmpty()) {
+            members = current;
+            add(firstMembers);
+        }
+    }
 
-void add(List<Peer> more) { members = Stream.concat(members.stream(), more.stream()).distinct().toList(); }
+    void add(List<Peer> more) {
+        members = Stream.concat(members.stream(), more.stream()).distinct().toList();
+    }
 
-void refer(Peer leader) {
+    void refer(Peer leader) {
         referred = leader;
     }
 

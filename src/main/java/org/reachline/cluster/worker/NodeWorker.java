@@ -75,9 +75,11 @@ public final class NodeWorker {
     }
 
     /** Adds to the members among which it seeks a leader, until a leader names them all. */
-public void alsoAsk(List<Peer> members) { uplink.alsoAsk(members); }
+    public void alsoAsk(List<Peer> members) {
+        uplink.alsoAsk(members);
+    }
 
-public void receive(Packet.Referral referral) {
+    public void receive(Packet.Referral referral) {
         uplink.receive(referral);
     }
 

@@ -65,9 +65,11 @@ final class Uplink {
         members.learn(current);
     }
 
-    void alsoAsk(List<Peer> more) { members.add(more); }
+    void alsoAsk(List<Peer> more) {
+        members.add(more);
+    }
 
-void receive(Packet.Referral referral) {
+    void receive(Packet.Referral referral) {
         members.refer(referral.leader());
     }
 

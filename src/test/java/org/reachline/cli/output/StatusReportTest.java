@@ -30,7 +30,8 @@ class StatusReportTest {
         ClusterStatus status = new ClusterStatus(
                 "a",
                 List.of("b", "c"),
-                List.of("c"), List.of(),
+                List.of("c"),
+                List.of(),
                 List.of(),
                 List.of(),
                 new ClusterStatus.Backlog(0, 0, 0, 0, 0),
@@ -50,7 +51,8 @@ class StatusReportTest {
     private static String reportOf(Progress progress) {
         ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0);
         return StatusReport.of(
-                new ClusterStatus("a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()),
+                new ClusterStatus(
+                        "a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()),
                 List.of());
     }
 }

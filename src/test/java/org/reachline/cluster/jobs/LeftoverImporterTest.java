@@ -199,23 +199,29 @@ class LeftoverImporterTest {
 
     @Test
     void aSubmissionThatOnlyRepeatsAnEndedJobDoesNotOpenItAgain() throws IOException {
-for (Status status : List.of(Status.CANCELLED, Status.FAILED)) {
-catalog.end(catalog.open(submission(status.word(), 1)), status, "here");
-}
-other.pass(Duration.ofMinutes(59));
-List<JobRecord> repeats = Stream.of(Status.CANCELLED, Status.FAILED).map(status -> other.open(submission(status.word(), 1)).job()).toList();
+        for (Status status : List.of(Status.CANCELLED, Status.FAILED)) {
+            catalog.end(catalog.open(submission(status.word(), 1)), status, "here");
+        }
+        other.pass(Duration.ofMinutes(59));
+        List<JobRecord> repeats = Stream.of(Status.CANCELLED, Status.FAILED)
+                .map(status -> other.open(submission(status.word(), 1)).job())
+                .toList();
 
-catalog.merge(other.asLeftover());
+        catalog.merge(other.asLeftover());
 
-assertThat(catalog.jobs.newest()).hasSize(2).allMatch(entry -> entry.ended().isDone());
-assertThat(repeats).map(job -> errorOf(catalog.jobs.endings().result(job))).containsOnly("here");
-}
+        assertThat(catalog.jobs.newest())
+                .hasSize(2)
+                .allMatch(entry -> entry.ended().isDone());
+        assertThat(repeats)
+                .map(job -> errorOf(catalog.jobs.endings().result(job)))
+                .containsOnly("here");
+    }
 
-@Test
-void aLaterSubmissionThatIsOpenInTheLeftoverRunsThoughAnExpiredOneWasCancelled() throws IOException {
-catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
-other.merge(catalog.asLeftover());
-other.pass(Duration.ofMinutes(62));
+    @Test
+    void aLaterSubmissionThatIsOpenInTheLeftoverRunsThoughAnExpiredOneWasCancelled() throws IOException {
+        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
+        other.merge(catalog.asLeftover());
+        other.pass(Duration.ofMinutes(62));
         JobRecord later = other.open(submission("key", 1)).job();
         List<LedgerEntry> toRun = new ArrayList<>();
         catalog.jobs.whenAnyIsAdopted(toRun::add);

@@ -25,7 +25,6 @@ import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Salvage;
 import org.reachline.cluster.leader.TokenRequestHandler;
 import org.reachline.cluster.protocol.TokenService;
-import org.reachline.testing.KnownIssue;
 
 @Timeout(120)
 class TokenLedgerTest {
@@ -113,11 +112,12 @@ class TokenLedgerTest {
     }
 
     @Test
-void aHoleInACopyOfTheCatalogsOwnPastEndsNoToken() throws IOException {
-assertThat(admittedAfterMergingALogDamagedAt(TokenLedger.REVOCATION, "earlier", "later")).hasSize(1);
-}
+    void aHoleInACopyOfTheCatalogsOwnPastEndsNoToken() throws IOException {
+        assertThat(admittedAfterMergingALogDamagedAt(TokenLedger.REVOCATION, "earlier", "later"))
+                .hasSize(1);
+    }
 
-private List<String> admittedAfterMergingALogDamagedAt(String key, String... knownGrants) throws IOException {
+    private List<String> admittedAfterMergingALogDamagedAt(String key, String... knownGrants) throws IOException {
         Path folder = root.resolve("revoking");
         try (TestLedger revoking = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
             revoking.tokens.add("ada", "revoked").join();
@@ -137,8 +137,9 @@ private List<String> admittedAfterMergingALogDamagedAt(String key, String... kno
         assertThat(holes).isOne();
         try (TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
             unaware.tokens.add("ada", "revoked").join();
-            Stream.of(knownGrants).forEach(grant -> unaware.tokens.add("bob", grant).join());
-unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
+            Stream.of(knownGrants)
+                    .forEach(grant -> unaware.tokens.add("bob", grant).join());
+            unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
             return Stream.of("revoked").filter(unaware.tokens::admits).toList();
         }
     }

@@ -173,7 +173,9 @@ final class FakeJobs implements JobService {
         return CompletableFuture.completedFuture(new ClusterStatus(
                 NODE.name(),
                 List.of(NODE.name(), "lost"),
-                List.of("lost"), List.of(), List.of(new ClusterStatus.NodeStatus(NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true)),
+                List.of("lost"),
+                List.of(),
+                List.of(new ClusterStatus.NodeStatus(NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true)),
                 List.of(new ClusterStatus.LostNode(new Peer("killed", "127.0.0.1", 7002, "rack"), 0)),
                 new ClusterStatus.Backlog(0, 0, results.size(), 0, 0),
                 Progress.NONE,

@@ -48,10 +48,8 @@ final class CheckCommand implements Callable<Integer> {
         try (Checks checks = venue.open(options, old)) {
             return reporting.report(
                     spec.commandLine(),
-                    () -> models.stream()
-                            .map(model ->
-                                    checks.start(model.toString(), () -> revisions.complete(checks.collect(model))))
-                            .toList());
+                    models,
+                    model -> checks.start(model.toString(), () -> revisions.complete(checks.collect(model))));
         }
     }
 }

@@ -15,6 +15,7 @@ import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
+import org.reachline.cluster.process.HeapWatch;
 import org.reachline.platform.concurrent.ThreadFailures;
 import org.reachline.platform.store.Release;
 import picocli.CommandLine;
@@ -55,6 +56,7 @@ public final class Main {
         // Numbers go into models, names and keys, where the digits of another script would be wrong.
         Locale.setDefault(Locale.ROOT);
         ThreadFailures.haltOnDeath(ExitCode.NO_VERDICT);
+        HeapWatch.start(ExitCode.NO_VERDICT);
         // The JDK ends a TLS handshake that names a host with an underscore. Nodes have one certificate, and need no
         // name.
         System.setProperty("jdk.tls.server.disableExtensions", "server_name");

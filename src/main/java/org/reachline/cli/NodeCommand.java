@@ -17,7 +17,6 @@ import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
-import org.reachline.cluster.process.HeapWatch;
 import org.reachline.cluster.process.LogSpool;
 import org.reachline.cluster.web.ApiServer;
 import org.reachline.platform.concurrent.ThreadFailures;
@@ -72,7 +71,6 @@ final class NodeCommand implements Callable<Integer> {
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), kept);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         LogSpool.takeOverStandardError();
-        HeapWatch.start(ExitCode.NO_VERDICT);
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
                 var _ = warms ? WarmUp.start(data, config.memoryBytes(), node::idle) : null) {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.checking.InputFiles;
@@ -64,25 +64,21 @@ final class ResultCommand implements Callable<Integer> {
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
-            List<Ticket> tickets = new ArrayList<>();
+            Set<String> unanswered = ConcurrentHashMap.newKeySet();
             int exitCode = reporting.report(
                     spec.commandLine(),
-                    () -> {
-                        tickets(jobs, watcher).stream()
-                                .map(knownByName::applyTo)
-                                .forEach(tickets::add);
-                        return tickets;
-                    },
-                    result -> summaryOf(result.job(), client)
+                    jobs,
+                    job -> knownByName.applyTo(ticket(job, watcher)).map(result -> {
+                        if (result instanceof Result.Unanswered && otherEnding == null) {
+                            unanswered.add(job);
+                        }
+                        return result;
+                    }),
+                    job -> summaryOf(job, client)
                             .map(JobSummary::owner)
                             .filter(owner -> !owner.equals(Submitter.ownerOf(client)))
                             .orElse(""));
-            for (int job = 0; job < tickets.size() && otherEnding == null; job++) {
-                if (tickets.get(job).result().state() == Future.State.SUCCESS
-                        && tickets.get(job).result().resultNow() instanceof Result.Unanswered) {
-                    mentionOtherEndings(jobs.get(job), client);
-                }
-            }
+            jobs.stream().filter(unanswered::contains).forEach(job -> mentionOtherEndings(job, client));
             return exitCode;
         }
     }
@@ -106,16 +102,10 @@ final class ResultCommand implements Callable<Integer> {
                 .findFirst();
     }
 
-    private List<Ticket> tickets(List<String> jobs, JobWatcher watcher) {
+    private Ticket ticket(String job, JobWatcher watcher) {
         if (otherEnding != null) {
-            int number = otherEnding;
-            return jobs.stream().map(job -> watcher.otherEnding(job, number)).toList();
+            return watcher.otherEnding(job, otherEnding);
         }
-        return wait
-                ? jobs.stream()
-                        .map(CompletableFuture::completedFuture)
-                        .map(watcher::await)
-                        .toList()
-                : watcher.peek(jobs);
+        return wait ? watcher.await(CompletableFuture.completedFuture(job)) : watcher.peek(job);
     }
 }

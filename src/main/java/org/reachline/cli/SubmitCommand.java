@@ -22,6 +22,7 @@ import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.JobBudget;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -90,7 +91,8 @@ final class SubmitCommand implements Callable<Integer> {
     /** Nobody waits for the result, so a mistake is also told now. */
     private static Result receipt(String model, Submitter.Submitted submitted) {
         try {
-            var _ = ModelReader.parse(submitted.sources().unpack());
+            var _ = new JobBudget()
+                    .call(() -> ModelReader.parse(submitted.sources().unpack()));
         } catch (ModelException mistake) {
             return CommandFailures.asResult(model, submitted.job(), mistake);
         } catch (NoVerdictException | OutOfMemoryError | StackOverflowError _) {

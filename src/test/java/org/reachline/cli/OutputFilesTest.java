@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -74,13 +76,39 @@ class OutputFilesTest {
         CommandLine command = new CommandLine(reporting).setOut(new PrintWriter(out));
         command.parseArgs("--junit=" + junit);
 
-        assertThat(reporting.report(command, () -> List.of(broken, whole))).isEqualTo(1);
+        assertThat(reporting.report(command, List.of(broken, whole), ticket -> ticket))
+                .isEqualTo(1);
         assertThat(out.toString())
                 .containsSubsequence("DEADLOCK", "8 states", "the job has expired", "DEADLOCK", "In the last state");
         assertThat(junit)
                 .content()
                 .containsSubsequence("<failure", "the job has expired", "<failure", "In the last state")
                 .doesNotContain("<error");
+    }
+
+    @Test
+    void aResultThatTheCommandCannotReadGetsNoStatusAndHoldsUpNoOther() throws IOException {
+        Map<String, CompletableFuture<Result>> results = Map.of(
+                "large", CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")),
+                "small", CompletableFuture.completedFuture(Result.Unanswered.cancelled("m", "small")));
+        Reporting reporting = new Reporting();
+        StringWriter out = new StringWriter();
+        CommandLine command = new CommandLine(reporting).setOut(new PrintWriter(out));
+        command.parseArgs("--json");
+
+        int exitCode = reporting.report(
+                command,
+                List.of("large", "small"),
+                job -> new Ticket(
+                        requireNonNull(results.get(job)), () -> Progress.NONE, () -> Models.parse(Models.PUSHER)));
+
+        assertThat(exitCode).isEqualTo(3);
+        assertThat(out.toString().lines())
+                .satisfiesExactly(
+                        line -> assertThat(line)
+                                .contains("\"job\":\"large\"", "out of memory")
+                                .doesNotContain("status"),
+                        line -> assertThat(line).contains("\"status\":\"cancelled\""));
     }
 
     @Test

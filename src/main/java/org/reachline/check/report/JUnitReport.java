@@ -1,18 +1,24 @@
 package org.reachline.check.report;
 
 import com.ctc.wstx.stax.WstxOutputFactory;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
@@ -53,7 +59,12 @@ public final class JUnitReport {
     }
 
     /** @param findings those that make it a failure */
-    private record Case(String name, Mark mark, String message, String detail, List<Finding> findings) {
+    private record Case(
+            String name,
+            Mark mark,
+            String message,
+            String detail,
+            @JsonIgnore List<Finding> findings) {
         Case(String name, Mark mark, String message, String detail) {
             this(name, mark, message, detail, List.of());
         }
@@ -73,7 +84,26 @@ public final class JUnitReport {
         }
     }
 
-    private record Suite(String name, double seconds, List<Case> cases, List<String> output) {}
+    private record Suite(String name, double seconds, List<Case> cases, List<String> output) {
+        Multiset<Mark> marks() {
+            return EnumMultiset.create(Lists.transform(cases, Case::mark), Mark.class);
+        }
+    }
+
+    /** What the head of a file must know of a suite, and the way to the rest. */
+    public static final class Stored {
+        private final String name;
+        private final String job;
+        private final Multiset<Mark> marks;
+        private final Supplier<Suite> suite;
+
+        private Stored(JUnitReport report, Supplier<Suite> suite) {
+            name = report.suite.name();
+            job = report.job;
+            marks = report.suite.marks();
+            this.suite = suite;
+        }
+    }
 
     /**
      * The model is asked for only if there is a counterexample to tell.
@@ -118,35 +148,53 @@ public final class JUnitReport {
         return new JUnitReport(suite, result.job());
     }
 
-    private Suite namingItsJob() {
-        return new Suite(suite.name() + " (job " + job + ")", suite.seconds(), suite.cases(), suite.output());
+    /** Returns the suite of a model of which a command has no result to show. */
+    public static JUnitReport ofError(String model, String job, String error) {
+        return new JUnitReport(
+                new Suite(model, 0, List.of(new Case(WHOLE_MODEL, Mark.ERROR, error, error)), List.of()), job);
     }
 
-    /** Returns one file for several models. Those of one name get their jobs' ids too, since a reader may keep only one case of a name. */
+    /** Hands the bulk of this suite to a store of texts, which is asked for it once. */
+    public Stored storeIn(Function<String, Supplier<String>> store) {
+        Supplier<String> text = store.apply(Json.write(suite));
+        return new Stored(this, () -> Json.readOwn(text.get(), Suite.class));
+    }
+
+    /** Returns one file for a few models. */
     public static byte[] toXml(List<JUnitReport> reports) {
-        Multiset<String> names = HashMultiset.create(Lists.transform(reports, report -> report.suite.name()));
-        List<Suite> suites = reports.stream()
-                .map(report -> names.count(report.suite.name()) > 1 ? report.namingItsJob() : report.suite)
-                .toList();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        writeXml(
+                reports.stream()
+                        .map(report -> new Stored(report, () -> report.suite))
+                        .toList(),
+                bytes);
+        return bytes.toByteArray();
+    }
+
+    /** Writes one file, a model at a time. Those of one name get their jobs' ids too, since a reader may keep only one case of a name. */
+    public static void writeXml(List<Stored> reports, OutputStream out) {
+        Multiset<String> names = HashMultiset.create(Lists.transform(reports, report -> report.name));
+        Multiset<Mark> marks = EnumMultiset.create(Mark.class);
+        reports.forEach(report -> marks.addAll(report.marks));
         try {
-            XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(bytes, "UTF-8");
+            XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(out, "UTF-8");
             xml.writeStartDocument("UTF-8", "1.0");
             start(xml, "testsuites", "reachline");
-            writeCounts(
-                    xml,
-                    suites.stream().flatMap(suite -> suite.cases().stream()).toList());
-            for (Suite suite : suites) {
-                write(xml, suite);
+            writeCounts(xml, marks);
+            for (Stored report : reports) {
+                Suite suite = report.suite.get();
+                String name = names.count(report.name) > 1 ? report.name + " (job " + report.job + ")" : report.name;
+                write(xml, new Suite(name, suite.seconds(), suite.cases(), suite.output()));
             }
             xml.writeEndElement();
             xml.writeCharacters("\n");
             xml.writeEndDocument();
             xml.close();
         } catch (XMLStreamException e) {
-            throw new IllegalStateException(e);
+            throw e.getCause() instanceof IOException unwritten
+                    ? new UncheckedIOException(unwritten)
+                    : new IllegalStateException(e);
         }
-        return bytes.toByteArray();
     }
 
     private static Suite withoutVerdict(Result result, String cause, Supplier<Playback> playback) {
@@ -213,9 +261,9 @@ public final class JUnitReport {
 
     private static void write(XMLStreamWriter xml, Suite suite) throws XMLStreamException {
         start(xml, "testsuite", suite.name());
-        writeCounts(xml, suite.cases());
+        writeCounts(xml, suite.marks());
         // Jenkins' xUnit schema allows this count on a suite, but not on the root.
-        xml.writeAttribute("skipped", count(suite.cases(), Mark.SKIPPED));
+        xml.writeAttribute("skipped", Integer.toString(suite.marks().count(Mark.SKIPPED)));
         xml.writeAttribute("time", String.format(Locale.ROOT, "%.3f", suite.seconds()));
         for (Case test : suite.cases()) {
             start(xml, "testcase", test.name());
@@ -248,13 +296,9 @@ public final class JUnitReport {
         xml.writeAttribute("name", Printable.line(name));
     }
 
-    private static void writeCounts(XMLStreamWriter xml, List<Case> cases) throws XMLStreamException {
-        xml.writeAttribute("tests", Integer.toString(cases.size()));
-        xml.writeAttribute("failures", count(cases, Mark.FAILURE));
-        xml.writeAttribute("errors", count(cases, Mark.ERROR));
-    }
-
-    private static String count(List<Case> cases, Mark mark) {
-        return Long.toString(cases.stream().filter(test -> test.mark() == mark).count());
+    private static void writeCounts(XMLStreamWriter xml, Multiset<Mark> marks) throws XMLStreamException {
+        xml.writeAttribute("tests", Integer.toString(marks.size()));
+        xml.writeAttribute("failures", Integer.toString(marks.count(Mark.FAILURE)));
+        xml.writeAttribute("errors", Integer.toString(marks.count(Mark.ERROR)));
     }
 }

@@ -89,6 +89,21 @@ public final class Json {
         return read(MAPPER.reader().withAttribute(UnreadTrace.SOURCE, json), json, type);
     }
 
+    /** Reads what this process has written itself, however long its texts are. */
+    static <T> T readOwn(String json, Class<T> type) {
+        JsonFactory unlimited = JsonFactory.builder()
+                .streamReadConstraints(ReadLimits.JACKSON
+                        .rebuild()
+                        .maxStringLength(Integer.MAX_VALUE)
+                        .build())
+                .build();
+        try (JsonParser parser = unlimited.createParser(json)) {
+            return MAPPER.readValue(parser, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** Also refuses unknown and repeated fields: in a request, each would be a wish that is not carried out. */
     public static <T> T readStrictly(byte[] json, Class<T> type) {
         return read(

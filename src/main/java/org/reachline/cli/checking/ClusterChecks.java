@@ -12,15 +12,12 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.option.ConnectionOption;
-import org.reachline.cluster.RefusedException;
-import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
-import org.reachline.platform.concurrent.Completions;
 
 /** Checks on a cluster. Its jobs go on if this process ends first. */
 final class ClusterChecks implements Checks {
@@ -32,9 +29,12 @@ final class ClusterChecks implements Checks {
     private final JobWatcher watcher;
     private final OpenJobs openJobs;
 
-    /** The jobs' files, for as long as the heap can spare their room. The cluster has them too. */
-    private final Cache<String, PackedSources> sent =
-            CacheBuilder.newBuilder().softValues().build();
+    /** The files of as many jobs as the heap can spare room for. The cluster has them too. */
+    private final Cache<String, PackedSources> sent = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+            .<String, PackedSources>weigher((_, files) -> files.size())
+            .build();
 
     ClusterChecks(ConnectionOption connection, CheckOptions options, @Nullable Sources old) throws IOException {
         client = connection.open();
@@ -78,11 +78,10 @@ final class ClusterChecks implements Checks {
         client.close();
     }
 
-    /** That this command has lost the cluster does not end a job, so it must not report a final status. */
+    /** Whatever trouble this command has, that does not end a job, so it must not report a final status. */
     static Result resultOf(String model, String job, Progress last, Throwable failure) {
         Result.Unanswered lost = CommandFailures.asResult(model, job, failure);
-        Throwable cause = Completions.unwrap(failure);
-        return job.isEmpty() || !(cause instanceof UnavailableException || cause instanceof RefusedException)
+        return job.isEmpty()
                 ? lost
                 : new Result.Pending(
                         model,

@@ -1,22 +1,19 @@
 package org.reachline.cli.checking;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
@@ -26,6 +23,7 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
@@ -42,35 +40,31 @@ public final class JobWatcher implements AutoCloseable {
 
     private static final int MOST_JOBS_PAUSED_FOR = 200;
 
-    private record Watch(CompletableFuture<Result> result, AtomicReference<Progress> progress) {}
+    /** No further result is fetched while this much waits for a decoder. */
+    private static final int MOST_UNDECODED_BYTES = 4 << 20;
+
+    /** Each may ask the cluster for a model's files. */
+    private static final int MOST_DECODERS = 8;
+
+    /** @param toEnd whether only the job's final result will do */
+    private record Watch(CompletableFuture<Result> result, AtomicReference<Progress> progress, boolean toEnd) {}
 
     private final ClusterClient client;
     private final ExecutorService requests = RequestThreads.create();
     private final ExecutorService decoders =
-            ThreadPools.queueing("result-", Runtime.getRuntime().availableProcessors());
+            ThreadPools.queueing("result-", Math.min(MOST_DECODERS, ModelsAtOnce.onAllCores()));
     private final Map<String, Watch> open = new LinkedHashMap<>();
+    private final Semaphore undecoded = new Semaphore(MOST_UNDECODED_BYTES);
     private boolean polling;
 
     public JobWatcher(ClusterClient client) {
         this.client = client;
     }
 
-    /** Gets the results of some jobs as they stand. Those that have ended come many in a reply. */
-    public List<Ticket> peek(List<String> jobs) {
-        Map<String, CompletableFuture<Result>> results = new HashMap<>();
-        for (List<String> some : Lists.partition(jobs, JobUpdates.MAX_JOBS)) {
-            List<String> rest = new ArrayList<>(some);
-            do {
-                client.updates(rest, Duration.ZERO, false)
-                        .ended()
-                        .forEach((job, packed) -> results.put(
-                                job, CompletableFuture.supplyAsync(() -> ClusterClient.decode(packed), decoders)));
-            } while (rest.removeIf(results::containsKey) && !rest.isEmpty());
-            rest.forEach(job -> results.put(job, CompletableFuture.supplyAsync(() -> ask(job), requests)));
-        }
-        return jobs.stream()
-                .map(job -> new Ticket(requireNonNull(results.get(job)), () -> Progress.NONE, () -> model(job)))
-                .toList();
+    /** Gets a job's result as it stands. */
+    public Ticket peek(String job) {
+        return new Ticket(
+                watch(job, new AtomicReference<>(Progress.NONE), false), () -> Progress.NONE, () -> model(job));
     }
 
     /** Gets one of the endings that a job has had in other copies of the catalog. */
@@ -84,7 +78,7 @@ public final class JobWatcher implements AutoCloseable {
     /** Gets a job's final result, once its id is known. */
     public Ticket await(CompletableFuture<String> job) {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
-        return new Ticket(job.thenCompose(id -> watch(id, progress)), progress::get, () -> model(job.join()));
+        return new Ticket(job.thenCompose(id -> watch(id, progress, true)), progress::get, () -> model(job.join()));
     }
 
     @Override
@@ -93,8 +87,9 @@ public final class JobWatcher implements AutoCloseable {
         decoders.shutdownNow();
     }
 
-    private synchronized CompletableFuture<Result> watch(String job, AtomicReference<Progress> progress) {
-        Watch watch = open.computeIfAbsent(job, _ -> new Watch(new CompletableFuture<>(), progress));
+    private synchronized CompletableFuture<Result> watch(
+            String job, AtomicReference<Progress> progress, boolean toEnd) {
+        Watch watch = open.computeIfAbsent(job, _ -> new Watch(new CompletableFuture<>(), progress, toEnd));
         if (!polling) {
             polling = true;
             requests.execute(this::poll);
@@ -110,16 +105,19 @@ public final class JobWatcher implements AutoCloseable {
                 sinceProgress.reset().start();
             }
             try {
-                JobUpdates updates = client.updates(List.copyOf(asked.keySet()), TURN, withProgress);
+                boolean waits = asked.values().stream().allMatch(Watch::toEnd);
+                JobUpdates updates = client.updates(
+                        List.copyOf(asked.keySet()), waits ? TURN : Duration.ZERO, waits && withProgress);
                 asked.forEach((job, watch) -> update(job, watch, updates));
-                updates.unknown().forEach(job -> end(job, () -> ask(job)));
-                Uninterruptibles.sleepUninterruptibly(
-                        PAUSE_PER_JOB.multipliedBy(Math.min(asked.size(), MOST_JOBS_PAUSED_FOR)));
+                updates.unknown().forEach(job -> end(job, () -> ask(job), requests));
+                if (waits) {
+                    Uninterruptibles.sleepUninterruptibly(
+                            PAUSE_PER_JOB.multipliedBy(Math.min(asked.size(), MOST_JOBS_PAUSED_FOR)));
+                }
             } catch (RuntimeException | Error failure) {
-                asked.keySet()
-                        .forEach(job -> end(job, () -> {
-                            throw lossOf(job, failure);
-                        }));
+                asked.forEach((job, watch) -> end(job, () -> {
+                    throw watch.toEnd() ? lossOf(job, failure) : new CompletionException(failure);
+                }));
             }
         }
     }
@@ -140,13 +138,28 @@ public final class JobWatcher implements AutoCloseable {
 
     private void update(String job, Watch watch, JobUpdates updates) {
         Optional.ofNullable(updates.progress().get(job)).ifPresent(watch.progress()::set);
-        Optional.ofNullable(updates.ended().get(job)).ifPresent(packed -> end(job, () -> ClusterClient.decode(packed)));
+        Packed packed = updates.ended().get(job);
+        if (packed != null) {
+            int bytes = Math.min(packed.size(), MOST_UNDECODED_BYTES);
+            undecoded.acquireUninterruptibly(bytes);
+            end(job, () -> {
+                undecoded.release(bytes);
+                return ClusterClient.decode(packed);
+            });
+        } else if (!watch.toEnd() && updates.ended().isEmpty()) {
+            // Only a reply without results shows that the others have not been left out for lack of room.
+            end(job, () -> ask(job), requests);
+        }
     }
 
-    private synchronized void end(String job, Supplier<Result> result) {
+    private void end(String job, Supplier<Result> result) {
+        end(job, result, decoders);
+    }
+
+    private synchronized void end(String job, Supplier<Result> result, Executor threads) {
         Watch watch = open.remove(job);
         if (watch != null) {
-            var _ = watch.result().completeAsync(result, decoders);
+            var _ = watch.result().completeAsync(result, threads);
         }
     }
 

@@ -24,9 +24,7 @@ public final class KnownByName {
 
     /** Applies it to a job that may have been submitted without it. */
     public Ticket applyTo(Ticket ticket) {
-        return given
-                ? new Ticket(ticket.result().thenApply(KnownByName::accept), ticket.progress(), ticket.model())
-                : ticket;
+        return given ? ticket.map(KnownByName::accept) : ticket;
     }
 
     private static Result accept(Result result) {

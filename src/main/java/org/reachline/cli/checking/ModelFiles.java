@@ -3,6 +3,8 @@ package org.reachline.cli.checking;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -12,6 +14,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.reachline.check.report.Printable;
@@ -21,6 +25,9 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.JobBudget;
 
 /**
  * Turns a command's arguments into the models to check. A folder stands for the model files below it, in the order of
@@ -52,9 +59,10 @@ public final class ModelFiles {
                 candidates.add(new Candidate(argument, false));
             }
         }
-        List<Inspection> inspections = candidates.parallelStream()
-                .map(candidate -> candidates.size() > 1 || candidate.inFolder() ? inspect(candidate) : Inspection.NONE)
-                .toList();
+        List<Inspection> inspections =
+                candidates.size() > 1 || candidates.getFirst().inFolder()
+                        ? inspect(candidates)
+                        : List.of(Inspection.NONE);
         // Only a file that is itself checked can stand for its imports, so no fault is lost among files that import
         // each other.
         Set<Path> imported = inspections.stream()
@@ -107,20 +115,34 @@ public final class ModelFiles {
         return Wording.some(files.stream().map(Path::toString).toList());
     }
 
-    private static Inspection inspect(Candidate candidate) {
+    private static List<Inspection> inspect(List<Candidate> candidates) {
+        Interner<Path> paths = Interners.newStrongInterner();
+        try (ExecutorService readers = ThreadPools.queueing("sort-", ModelsAtOnce.onAllCores())) {
+            List<CompletableFuture<Inspection>> inspections = candidates.stream()
+                    .map(candidate -> CompletableFuture.supplyAsync(() -> inspect(candidate, paths), readers))
+                    .toList();
+            return inspections.stream().map(CompletableFuture::join).toList();
+        }
+    }
+
+    private static Inspection inspect(Candidate candidate, Interner<Path> paths) {
         // A pipe can be read only once.
         if (!Files.isRegularFile(candidate.file())) {
             return Inspection.NONE;
         }
         List<Path> imports = new ArrayList<>();
         try {
+            if (ModelReader.looksLikeNet(candidate.file())) {
+                return Inspection.NONE;
+            }
             Sources sources = Sources.collectUpToFault(candidate.file());
             sources.files().keySet().stream()
                     .filter(name -> !name.equals(sources.main()))
-                    .forEach(name -> imports.add(absolute(Path.of(name))));
+                    .forEach(name -> imports.add(paths.intern(absolute(Path.of(name)))));
             boolean lacksConfiguration = candidate.inFolder() && ModelReader.lacksConfiguration(sources);
             return new Inspection(lacksConfiguration && ModelReader.isLibrary(sources), lacksConfiguration, imports);
-        } catch (ModelException _) {
+        } catch (ModelException | IOException | OutOfMemoryError _) {
+            // It counts as a model, and its result says what is wrong.
             return new Inspection(false, false, imports);
         }
     }
@@ -134,10 +156,13 @@ public final class ModelFiles {
 
     private static boolean isValid(Supplier<Sources> sources) {
         try {
-            var _ = ModelReader.read(sources.get());
+            var _ = new JobBudget().call(() -> ModelReader.read(sources.get()));
             return true;
         } catch (ModelException _) {
             return false;
+        } catch (OutOfMemoryError | NoVerdictException _) {
+            // Its own result will tell.
+            return true;
         }
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.cli.checking;
 
-import java.io.File;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +27,9 @@ public final class Submitter implements AutoCloseable {
     private final CheckOptions options;
     private final @Nullable Sources old;
     private final SourcePacker packer = new SourcePacker();
-    private final ExecutorService threads =
-            ThreadPools.queueing("pack-", Runtime.getRuntime().availableProcessors());
+    private final ExecutorService threads = ThreadPools.queueing("pack-", ModelsAtOnce.onAllCores());
 
-    private final ExecutorService receivers =
-            ThreadPools.queueing("receipt-", Runtime.getRuntime().availableProcessors());
+    private final ExecutorService receivers = ThreadPools.queueing("receipt-", ModelsAtOnce.onAllCores());
 
     /** A durable job and its files. */
     public record Submitted(String job, PackedSources sources) {}
@@ -50,14 +47,15 @@ public final class Submitter implements AutoCloseable {
      * @param receipt makes what the caller keeps of the job
      */
     public <T> CompletableFuture<T> submit(String model, Supplier<Sources> files, Function<Submitted, T> receipt) {
-        int bytes = (int) Math.min(MOST_BYTES, new File(model).length());
         return CompletableFuture.completedFuture(model)
-                .thenComposeAsync(
-                        name -> {
-                            room.acquireUninterruptibly(bytes);
-                            return packAndUpload(name, files.get());
-                        },
-                        threads)
+                .thenComposeAsync(name -> submit(name, files.get(), receipt), threads);
+    }
+
+    private <T> CompletableFuture<T> submit(String model, Sources files, Function<Submitted, T> receipt) {
+        int bytes = (int) Math.min(MOST_BYTES, files.storedBytes() + (old == null ? 0 : old.storedBytes()));
+        room.acquireUninterruptibly(bytes);
+        return CompletableFuture.completedFuture(files)
+                .thenCompose(read -> packAndUpload(model, read))
                 .thenApplyAsync(receipt, receivers)
                 .whenComplete((_, _) -> room.release(bytes));
     }

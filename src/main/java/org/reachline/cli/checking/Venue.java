@@ -73,7 +73,11 @@ public final class Venue {
 
     Checks openHere(CheckOptions options, @Nullable Sources old, Store store) {
         checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
-        return new LocalChecks(new LocalChecker(folder(), store, limits.threads(), limits.memoryBytes()), options, old);
+        return new LocalChecks(
+                new LocalChecker(folder(), store, limits.threads(), limits.memoryBytes()),
+                limits.threads(),
+                options,
+                old);
     }
 
     private static Path cacheFolder() {

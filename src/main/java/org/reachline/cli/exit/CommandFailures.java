@@ -56,12 +56,14 @@ public final class CommandFailures {
             default -> Status.FAILED;
         };
         return new Result.Unanswered(
-                model,
-                failure instanceof LostJobException lost ? lost.job() : job,
-                status,
-                cause(
-                        failure,
-                        () -> LoggerFactory.getLogger(CommandFailures.class).error("A check failed", failure)));
+                model, failure instanceof LostJobException lost ? lost.job() : job, status, describe(failure));
+    }
+
+    /** Returns the cause for the user, and logs it if it is a bug. */
+    public static String describe(Throwable thrown) {
+        Throwable failure = unwrap(thrown);
+        return cause(
+                failure, () -> LoggerFactory.getLogger(CommandFailures.class).error("A check failed", failure));
     }
 
     private static String cause(Throwable failure, Runnable ifBug) {

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.reachline.check.Result;
-import org.reachline.check.Status;
 import org.reachline.check.report.JUnitReport;
 
 /** Keeps the JUnit file of an earlier command from standing for one that gives no results. */
@@ -42,9 +40,9 @@ public final class EarlierReports {
     static void replace(Path report) throws IOException {
         if (OutputFile.isReplaced(report)) {
             try (OutputFile file = new OutputFile(report, OutputKind.JUNIT)) {
-                Result none = new Result.Unanswered(
-                        "reachline", "", Status.FAILED, "the command has not reached its end; see its output");
-                file.stream().write(JUnitReport.toXml(List.of(JUnitReport.of(none, Reporting.NO_MODEL, false))));
+                JUnitReport none =
+                        JUnitReport.ofError("reachline", "", "the command has not reached its end; see its output");
+                file.stream().write(JUnitReport.toXml(List.of(none)));
                 file.commit();
             }
         }

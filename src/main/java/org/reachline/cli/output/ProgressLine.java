@@ -4,7 +4,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -43,13 +42,8 @@ public final class ProgressLine implements AutoCloseable {
         var _ = timer.scheduleAtFixedRate(this::draw, period.toMillis(), period.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    public static ProgressLine of(PrintWriter err, List<Ticket> tickets) {
-        return new ProgressLine(
-                err,
-                () -> tickets.stream().map(ProgressLine::progressOf).reduce(Progress.NONE, Progress::plus),
-                () -> tickets.stream()
-                                .filter(ticket -> ticket.result().isDone())
-                                .count() + " of " + Wording.count(tickets.size(), "revision") + " done");
+    static ProgressLine of(PrintWriter err, TicketTally tally) {
+        return new ProgressLine(err, tally::progress, tally::remark);
     }
 
     /** Prints where the line stood. It is drawn again below. */
@@ -66,20 +60,11 @@ public final class ProgressLine implements AutoCloseable {
 
     /** Shows one check's progress until it has its result. */
     public static Result await(PrintWriter err, Ticket ticket) {
-        try (ProgressLine _ = of(err, List.of(ticket))) {
+        TicketTally tally = new TicketTally(1);
+        tally.add(ticket);
+        try (ProgressLine _ = of(err, tally)) {
             return ticket.result().join();
         }
-    }
-
-    private static Progress progressOf(Ticket ticket) {
-        Progress last = ticket.progress().get();
-        if (!ticket.result().isDone()) {
-            return last;
-        }
-        long explored = ticket.result().exceptionally(_ -> null).join() instanceof Result.Complete complete
-                ? complete.work().exploredStates()
-                : 0;
-        return Progress.ofStates(Math.max(explored, last.states()), 0);
     }
 
     private synchronized void draw() {

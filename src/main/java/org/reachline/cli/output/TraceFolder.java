@@ -12,12 +12,14 @@ import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
@@ -36,17 +38,22 @@ final class TraceFolder {
             Pattern.compile("[^./]+\\.[^./]+\\.(deadlock|(invariant|property)-[^./]*)(\\.\\d+)?\\.json");
 
     private final Path folder;
-    private final Function<Result, String> otherOwner;
+    private final UnaryOperator<String> otherOwner;
     private final Set<String> used = new HashSet<>();
 
-    TraceFolder(Path folder, Function<Result, String> otherOwner) throws IOException {
+    TraceFolder(Path folder, UnaryOperator<String> otherOwner) throws IOException {
         this.otherOwner = otherOwner;
         this.folder = Files.createDirectories(folder);
     }
 
-    void write(Result result) throws IOException {
+    /** The counterexamples of one result, which wait to be written. */
+    record Traces(String model, String job, List<Trace> all) {}
+
+    record Trace(String stem, Spool.Text json) {}
+
+    static Traces tracesOf(Result result, Spool spool) {
         String model = result.model().replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
-        Supplier<String> origin = Suppliers.memoize(() -> originOf(result));
+        List<Trace> all = new ArrayList<>();
         for (Counterexample found : Findings.counterexamples(result)) {
             if (found.traceLeftOut() != null) {
                 continue;
@@ -58,10 +65,18 @@ final class TraceFolder {
             };
             String stem = part(model) + "." + part(Objects.requireNonNullElse(found.judgedIn(), found.configuration()))
                     + "." + part(finding);
-            String json = Json.write(found);
-            String name = stem;
+            all.add(new Trace(stem, spool.keep(Json.write(found))));
+        }
+        return new Traces(result.model(), result.job(), all);
+    }
+
+    void write(Traces traces) throws IOException {
+        Supplier<String> origin = Suppliers.memoize(() -> originOf(traces));
+        for (Trace trace : traces.all()) {
+            String json = trace.json().take();
+            String name = trace.stem();
             for (int copy = 2; !tryToWrite(name, origin.get(), json); copy++) {
-                name = stem + "." + copy;
+                name = trace.stem() + "." + copy;
             }
         }
     }
@@ -72,8 +87,8 @@ final class TraceFolder {
     }
 
     /** Tells a model from its namesakes of other owners and in other folders. It stays the same if model and traces move together. */
-    private String originOf(Result result) {
-        String model = result.model();
+    private String originOf(Traces traces) {
+        String model = traces.model();
         try {
             model = Path.of(folder.toString())
                     .toAbsolutePath()
@@ -83,7 +98,7 @@ final class TraceFolder {
         } catch (InvalidPathException _) {
             // The API takes any text as a model's name.
         }
-        return otherOwner.apply(result) + "\n" + model;
+        return otherOwner.apply(traces.job()) + "\n" + model;
     }
 
     private boolean tryToWrite(String name, String origin, String json) throws IOException {

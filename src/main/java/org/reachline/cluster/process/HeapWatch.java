@@ -22,7 +22,7 @@ public final class HeapWatch {
     private static final int LEAST_READINGS = 10;
 
     private static final byte[] LAST_WORDS = """
-            ERROR Stopping: the Java heap has been full for a minute. Start this node again, with a larger heap \
+            ERROR Stopping: the Java heap has been full for a minute. Start this again, with a larger heap \
             if you can: REACHLINE_JAVA_OPTIONS=-Xmx...
             """.getBytes(UTF_8);
 
@@ -35,9 +35,9 @@ public final class HeapWatch {
 
     /** Watches for as long as the process lives. */
     public static void start(int exitCode) {
-        GarbageCollectorMXBean[] collectors =
-                ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
         Thread.ofPlatform().daemon().name("heap-watch").start(() -> {
+            GarbageCollectorMXBean[] collectors =
+                    ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
             HeapWatch watch = new HeapWatch();
             long startNanos = System.nanoTime();
             while (!watch.stuckAt(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), sum(collectors))) {

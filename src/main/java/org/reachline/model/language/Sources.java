@@ -95,6 +95,11 @@ public record Sources(
         return new Sources(main, files, links, against, others);
     }
 
+    /** Returns the size of its own files, without the old model's. */
+    public long storedBytes() {
+        return files.values().stream().mapToLong(bytes -> bytes.length).sum();
+    }
+
     public boolean holdQuery() {
         return questions != null && questions.query() != null;
     }

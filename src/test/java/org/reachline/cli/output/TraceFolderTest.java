@@ -48,16 +48,19 @@ class TraceFolderTest {
 
     private List<String> tracesOf(Supplier<String> owners, String... models) throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(folder.resolve("traces.zip"), Map.of("create", true));
+                Spool spool = new Spool();
                 LocalChecker checker = new LocalChecker(folder.resolve("data"), 1, 1 << 28)) {
             Path traces = archive.getPath("traces");
             for (String model : models) {
                 new TraceFolder(traces, _ -> owners.get())
-                        .write(checker.check(
-                                        model,
-                                        () -> ModelReader.parse(Models.sources(Models.PUSHER)),
-                                        CheckOptions.DEFAULT)
-                                .result()
-                                .join());
+                        .write(TraceFolder.tracesOf(
+                                checker.check(
+                                                model,
+                                                () -> ModelReader.parse(Models.sources(Models.PUSHER)),
+                                                CheckOptions.DEFAULT)
+                                        .result()
+                                        .join(),
+                                spool));
             }
             try (Stream<Path> files = Files.list(traces)) {
                 return files.map(Path::toString).toList();

@@ -1,0 +1,100 @@
+package org.reachline.cli.output;
+
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Result;
+import org.reachline.check.report.AgainstText;
+import org.reachline.check.report.JUnitReport;
+import org.reachline.check.report.Json;
+import org.reachline.check.report.Printable;
+import org.reachline.check.report.TextReport;
+import org.reachline.check.report.UntoldStepsException;
+import org.reachline.check.report.Wording;
+import org.reachline.cli.exit.CommandFailures;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.model.Model;
+import org.reachline.platform.memory.JobBudget;
+
+/** Puts a result into all the words that are asked for, after which neither it nor its model is needed. Thread-safe. */
+record ReportWriter(Spool spool, boolean json, boolean junit, boolean traces, boolean newOnly, boolean oneOfSeveral) {
+    /** @param verdict the exit code that it would have without {@code --new-only} */
+    record Report(
+            int verdict,
+            int exitCode,
+            Optional<Spool.Text> out,
+            Optional<Spool.Text> err,
+            Optional<Spool.Text> news,
+            Optional<JUnitReport.Stored> suite,
+            Optional<TraceFolder.Traces> traces) {}
+
+    /** Stands in for a result that this command cannot show. It has no status, since it says nothing of the job. */
+    record Unshown(String model, String job, String error) {}
+
+    Report write(Result result, Supplier<Model> model) {
+        try {
+            return new JobBudget().call(() -> tell(result, Suppliers.memoize(model::get)));
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+            return writeWithoutSteps(result, CommandFailures.describe(failure));
+        }
+    }
+
+    /** Reports a job whose result has arrived, and cannot be read here. */
+    Report unread(String job, Throwable failure) {
+        return unshown(job, job, "this command cannot read the result: " + CommandFailures.describe(failure));
+    }
+
+    /** Only the steps need the model, which may be out of reach, or one that only an earlier release reads. */
+    private Report writeWithoutSteps(Result result, String cause) {
+        try {
+            return tell(result, () -> {
+                throw new UntoldStepsException(cause);
+            });
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+            List<String> findings =
+                    Findings.of(result).stream().map(Finding::name).toList();
+            return unshown(
+                    result.model(),
+                    result.job(),
+                    "the result, with %s, cannot be put into words: %s"
+                            .formatted(
+                                    findings.isEmpty() ? "no finding" : Wording.some(findings),
+                                    CommandFailures.describe(failure)));
+        }
+    }
+
+    private Report tell(Result result, Supplier<Model> model) {
+        Optional<JUnitReport.Stored> suite = keepSuite(() -> JUnitReport.of(result, model, newOnly));
+        Optional<Spool.Text> text = Optional.of(spool.keep(
+                json
+                        ? Json.write(result)
+                        : Printable.lines(TextReport.of(result, model)) + (oneOfSeveral ? "\n" : "")));
+        boolean isError = !json && result instanceof Result.Unanswered;
+        return new Report(
+                ExitCode.of(result),
+                newOnly ? ExitCode.ofNewFindings(result) : ExitCode.of(result),
+                isError ? Optional.empty() : text,
+                isError ? text : Optional.empty(),
+                json ? Optional.empty() : AgainstText.news(result).map(spool::keep),
+                suite,
+                traces ? Optional.of(TraceFolder.tracesOf(result, spool)) : Optional.empty());
+    }
+
+    private Report unshown(String model, String job, String error) {
+        return new Report(
+                ExitCode.NO_VERDICT,
+                ExitCode.NO_VERDICT,
+                json ? Optional.of(spool.keep(Json.write(new Unshown(model, job, error)))) : Optional.empty(),
+                json ? Optional.empty() : Optional.of(spool.keep("reachline: " + model + ": " + error)),
+                Optional.empty(),
+                keepSuite(() -> JUnitReport.ofError(model, job, error)),
+                Optional.empty());
+    }
+
+    private Optional<JUnitReport.Stored> keepSuite(Supplier<JUnitReport> suite) {
+        return junit ? Optional.of(suite.get().storeIn(text -> spool.keep(text)::take)) : Optional.empty();
+    }
+}

@@ -27,8 +27,7 @@ after all, it nearly always shares a job, and is merged before the leader serves
 
 ## What is left
 
-Two clusters of 0.3.0 or earlier with a member of the same name and address have labels that nothing tells apart. Their jobs would, but lists are exchanged before any copy
-is read. That was not built. A recovery's last tie-break can pick a foreign folder that has exactly the file's members. A cluster that began as a backup of this one counts as this one.
+Two clusters of 0.3.0 or earlier with a member of the same name and address have labels that nothing tells apart. Their jobs do: [most nodes' copies outvote another](bugs/KL6-both-early.md). A recovery's last tie-break can pick a foreign folder that has exactly the file's members. A cluster that began as a backup of this one counts as this one.
 
 ## A test whose demand changed
 

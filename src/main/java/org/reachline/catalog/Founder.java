@@ -88,12 +88,12 @@ final class Founder {
             report(
                     "The members hold copies of different catalogs, and none shows that it is this cluster's. Empty the folders that are another cluster's. If there are none, run 'catalog recover'");
         } else if (timer.isDue(census, roster.group(), rank)) {
-            found(roster, own.listing().certificate(), census.answers().keySet());
+            found(roster, own.listing().certificate(), census);
         }
     }
 
     /** The catalog takes on the connection file's certificate only with the last round. */
-    private void found(Roster roster, String certificate, Set<Peer> answering) {
+    private void found(Roster roster, String certificate, Census census) {
         long group = RANDOM.nextLong() | 1;
         List<Peer> members =
                 roster.group().members().stream().map(Group::addressOf).toList();
@@ -108,8 +108,7 @@ final class Founder {
         Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(roster)
                 .sendToAll(
                         transport,
-                        answering,
-                        READ_TIMEOUT,
+                        census.answers().keySet(), READ_TIMEOUT,
                         (node, failure) -> failures.put(node.name(), String.valueOf(failure.getMessage())));
         if (!members.stream().map(replies::get).allMatch(reply -> reply != null && reply.pledge() == group)) {
             if (!failures.isEmpty()) {
@@ -120,7 +119,8 @@ final class Founder {
         List<Holding> all = replies.values().stream()
                 .flatMap(reply -> reply.copies().stream())
                 .toList();
-        List<Holding> credible = Holding.credible(all, roster);
+        OutvotedCopies outvoted = new OutvotedCopies(census, replies);
+List<Holding> credible = Holding.credible(all.stream().filter(held -> !outvoted.contains(held)).toList(), roster);
         List<Candidate> candidates = replies.entrySet().stream()
                 .flatMap(reply -> reply.getValue().copies().stream()
                         .filter(credible::contains)

@@ -88,7 +88,7 @@ class SeatTest {
 
     private static CatalogRequest.Start start() {
         CopySummary source =
-                new CopySummary(GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0);
+                new CopySummary(GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0, Set.of());
         return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source, false);
     }
 }

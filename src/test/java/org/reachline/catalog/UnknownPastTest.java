@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -256,29 +257,26 @@ class UnknownPastTest {
         }
     }
 
-    @Test
-    @KnownIssue(because = "the earlier releases stored nothing but addresses", failsWith = "the other cluster's job")
-    void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            stopWithOneBehind(group, "c");
-            group.wipe("c");
-            Group members = new Group(group.peers());
-            CopyFiles.plant(
-                    group,
-                    "c",
-                    Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
-                    Map.of("foreign", new byte[1]));
-            for (String name : group.names) {
-                loseTheRoster(group, name, Cause.EARLIER_RELEASE);
-            }
+    @ParameterizedTest
+@CsvSource({"a b c", "c"})
+void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut(String itsMembers) throws IOException {
+try (TestGroup group = new TestGroup(root, 3)) {
+group.put("job/own", "kept");
+stopWithOneBehind(group, "c");
+group.wipe("c");
+Group members = new Group(Stream.of(itsMembers.split(" ")).map(name -> peer(name)).toList());
+CopyFiles.plant(group, "c", Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()), Map.of("job/foreign", new byte[1]));
+for (String name : group.names) { loseTheRoster(group, name, Cause.EARLIER_RELEASE); }
 
-            group.start(group.names);
+group.start(List.of("a", "b"));
+group.runningNames().forEach(name -> await(() -> group.standing(name)));
+group.start("c");
 
-            assertThat(group.get("foreign")).as("the other cluster's job").isEqualTo("absent");
-        }
-    }
+assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
+assertThat(group.get("job/own")).isEqualTo("kept");
+}}
 
-    @Test
+@Test
     void aMembersLaterCopyWithoutALabelIsNotPassedOverForAnOlderOne() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "early");

@@ -1,5 +1,6 @@
 package org.reachline.catalog.protocol;
 
+import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
  * @param digest of its keys and values. Other nodes borrow it by this.
  * @param changedAtMillis when it last changed, by its leader's clock, or 0 if it never did
  * @param bytes the size of its values
+ * @param someJobs the least fingerprints of its records of jobs. Copies with many jobs in common share some of these.
  */
 public record CopySummary(
         GroupId group,
@@ -23,8 +25,11 @@ public record CopySummary(
         Position acknowledged,
         long digest,
         long changedAtMillis,
-        long bytes) {
-    /** From the worst. */
+        long bytes, Set<Long> someJobs) {
+    /** Every release has stored the record of a job under this prefix. */
+public static final String JOB_PREFIX = "job/";
+
+/** From the worst. */
     public enum Condition {
         /** Its snapshot is missing or damaged. */
         UNUSABLE,
@@ -60,7 +65,7 @@ public record CopySummary(
     }
 
     public static CopySummary unusable(GroupId group, Position acknowledged) {
-        return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0);
+        return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0, Set.of());
     }
 
     public boolean hasHadLeader() {

@@ -138,7 +138,7 @@ public final class Replica implements AutoCloseable {
                 Position.NONE,
                 0,
                 table.changedAtMillis(),
-                table.bytes());
+                table.bytes(), Set.of());
     }
 
     /** Returns how much disk space a majority of the members have left, as far as this member has heard. */

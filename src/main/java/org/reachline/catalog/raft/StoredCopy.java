@@ -1,5 +1,7 @@
 package org.reachline.catalog.raft;
 
+import com.google.common.collect.Ordering;
+import java.util.Set;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.disk.Copy;
@@ -16,7 +18,9 @@ import org.reachline.catalog.protocol.Position;
  * @param table after all entries that lie before the first that is damaged or cannot be read, committed or not
  */
 public record StoredCopy(Table table, CopySummary summary) {
-    /** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged. */
+    private static final int SAMPLED_JOBS = 64;
+
+/** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged. */
     public static StoredCopy read(Copy copy, GroupId group) throws IOException {
         try {
             return read(copy, group, SegmentFile::read, CopySummary.Condition.READ);
@@ -63,6 +67,6 @@ public record StoredCopy(Table table, CopySummary summary) {
                         acknowledged,
                         table.digest(),
                         table.changedAtMillis(),
-                        table.bytes()));
+                        table.bytes(), Set.copyOf(Ordering.natural().leastOf(table.fingerprints(CopySummary.JOB_PREFIX).values(), SAMPLED_JOBS))));
     }
 }

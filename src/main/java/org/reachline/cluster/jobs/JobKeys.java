@@ -1,11 +1,12 @@
 package org.reachline.cluster.jobs;
 
+import org.reachline.catalog.protocol.CopySummary;
 import com.google.common.base.Splitter;
 
 /** The prefixes of the catalog's keys for a job. Its id follows each. */
 final class JobKeys {
     /** A {@link StoredJob}. */
-    static final String JOB = "job/";
+    static final String JOB = CopySummary.JOB_PREFIX;
 
     /** An {@link EndRecord}, which is written and deleted together with the result. */
     static final String END = "end/";

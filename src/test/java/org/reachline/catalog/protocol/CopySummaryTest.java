@@ -1,5 +1,6 @@
 package org.reachline.catalog.protocol;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -46,7 +47,7 @@ class CopySummaryTest {
     }
 
     private static CopySummary copy(long serial, Condition condition, long last, long acknowledged) {
-        return new CopySummary(new GroupId(serial, 1), condition, true, at(last), at(acknowledged), 0, 0, 0);
+        return new CopySummary(new GroupId(serial, 1), condition, true, at(last), at(acknowledged), 0, 0, 0, Set.of());
     }
 
     private static Position at(long index) {

@@ -37,6 +37,16 @@ record Census(Map<Peer, MemberStanding> answers) {
         return nodes.stream().filter(node -> of(node).isEmpty()).toList();
     }
 
+    /** A member that has moved is taken at its new address. */
+    Optional<Peer> whereItAnswers(Peer member) {
+        return of(member)
+                .map(_ -> member)
+                .or(() -> standings()
+                        .map(MemberStanding::node)
+                        .filter(node -> node.name().equals(member.name()) && of(node).isPresent())
+                        .findFirst());
+    }
+
     Stream<MemberStanding> standings() {
         return answers.values().stream();
     }

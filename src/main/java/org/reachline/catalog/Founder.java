@@ -108,7 +108,8 @@ final class Founder {
         Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(roster)
                 .sendToAll(
                         transport,
-                        census.answers().keySet(), READ_TIMEOUT,
+                        census.answers().keySet(),
+                        READ_TIMEOUT,
                         (node, failure) -> failures.put(node.name(), String.valueOf(failure.getMessage())));
         if (!members.stream().map(replies::get).allMatch(reply -> reply != null && reply.pledge() == group)) {
             if (!failures.isEmpty()) {
@@ -120,7 +121,8 @@ final class Founder {
                 .flatMap(reply -> reply.copies().stream())
                 .toList();
         OutvotedCopies outvoted = new OutvotedCopies(census, replies);
-List<Holding> credible = Holding.credible(all.stream().filter(held -> !outvoted.contains(held)).toList(), roster);
+        List<Holding> credible = Holding.credible(
+                all.stream().filter(held -> !outvoted.contains(held)).toList(), roster);
         List<Candidate> candidates = replies.entrySet().stream()
                 .flatMap(reply -> reply.getValue().copies().stream()
                         .filter(credible::contains)

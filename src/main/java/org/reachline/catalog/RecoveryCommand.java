@@ -111,7 +111,7 @@ final class RecoveryCommand {
         }
         List<Peer> former = newest.map(roster -> roster.group().members()).orElse(known);
         List<Peer> present = former.stream()
-                .flatMap(member -> whereItAnswers(member, census).stream())
+                .flatMap(member -> census.whereItAnswers(member).stream())
                 .toList();
         Map<String, Peer> members = new TreeMap<>();
         Stream.concat(present.stream().filter(canWrite), additions.stream())
@@ -309,17 +309,6 @@ final class RecoveryCommand {
                 || newest.filter(roster ->
                                 census.silent(roster.group().members()).isEmpty())
                         .isPresent();
-    }
-
-    /** A member that has moved is taken at its new address. */
-    private static Optional<Peer> whereItAnswers(Peer member, Census census) {
-        return census.of(member)
-                .map(_ -> member)
-                .or(() -> census.standings()
-                        .map(MemberStanding::node)
-                        .filter(node -> node.name().equals(member.name())
-                                && census.of(node).isPresent())
-                        .findFirst());
     }
 
     /** All nodes that answer have the operator's certificate, or no link would have opened. */

@@ -24,6 +24,8 @@ import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.RunStanding;
@@ -183,7 +185,8 @@ final class ReplicaSupervisor implements AutoCloseable {
             if (part != CensusPoller.Part.UNSETTLED || census.electable().anyMatch(RunStanding::leads)) {
                 founder.rest();
             } else if (poller.hasTriedAll()) {
-                founder.review(census, own, roster);
+                withNewAddresses(roster, census)
+                        .ifPresentOrElse(seat::learn, () -> founder.review(census, own, roster));
             }
         }
         Optional<Replica> replica = runner.replica();
@@ -191,6 +194,26 @@ final class ReplicaSupervisor implements AutoCloseable {
             maintain(replica.get());
         }
         tidyFolder();
+    }
+
+    /**
+     * Returns a new list if a minority has moved with its copies to the addresses in the connection file, and no leader is left to add it there.
+     * Whatever may still run at the old addresses is too few to serve. The list is not dated, so that it outranks no later change.
+     */
+    private Optional<Roster> withNewAddresses(Roster roster, Census census) {
+        Group listed = roster.group();
+        List<Peer> found = listed.members().stream()
+                .flatMap(member -> census.whereItAnswers(member).stream())
+                .filter(node -> listed.contains(node)
+                        || (census.has(node, MemberStanding::holdsCopy)
+                                && new Group(List.of(node)).meets(seat.listing().members())))
+                .toList();
+        boolean due = found.size() == listed.members().size()
+                && !found.equals(listed.members())
+                && listed.hasMajority(found::contains)
+                && seat.listing().trustIn(roster) == Listing.Trust.PROVEN
+                && census.electable().findAny().isEmpty();
+        return due ? Optional.of(roster.changedTo(new Group(found), GroupId.NONE, 0)) : Optional.empty();
     }
 
     private CensusPoller.Part partOf(MemberStanding own, Census census) {

@@ -64,6 +64,27 @@ class MovedMemberTest {
     }
 
     @Test
+    void aMemberMayMoveDuringAPowerCut() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.network.routeByPort();
+            List<Peer> file = List.of(peer("a"), peer("b"), moved("c"));
+
+            for (Peer node : file) {
+                group.start(group.network.join(node), listing(file));
+            }
+
+            assertThat(group.get("job")).isEqualTo("kept");
+            assertThat(group.member(group.leader()).members()).isEqualTo(file);
+            assertThat(HistoryGaps.of(
+                            await(() -> group.leads().values().stream().findAny())))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void theCopyAtTheOldAddressServesNothingAfterTheRecovery() throws Exception {
         besideTheOldMachine(_ -> {});
     }

@@ -87,8 +87,8 @@ class SeatTest {
     }
 
     private static CatalogRequest.Start start() {
-        CopySummary source =
-                new CopySummary(GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0, Set.of());
+        CopySummary source = new CopySummary(
+                GroupId.NONE, CopySummary.Condition.READ, true, Position.NONE, Position.NONE, 0, 0, 0, Set.of());
         return new CatalogRequest.Start(GROUP, LIST, 1, peer("a"), source, false);
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +19,6 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -258,25 +257,33 @@ class UnknownPastTest {
     }
 
     @ParameterizedTest
-@CsvSource({"a b c", "c"})
-void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut(String itsMembers) throws IOException {
-try (TestGroup group = new TestGroup(root, 3)) {
-group.put("job/own", "kept");
-stopWithOneBehind(group, "c");
-group.wipe("c");
-Group members = new Group(Stream.of(itsMembers.split(" ")).map(name -> peer(name)).toList());
-CopyFiles.plant(group, "c", Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()), Map.of("job/foreign", new byte[1]));
-for (String name : group.names) { loseTheRoster(group, name, Cause.EARLIER_RELEASE); }
+    @CsvSource({"a b c", "c"})
+    void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut(String itsMembers) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job/own", "kept");
+            stopWithOneBehind(group, "c");
+            group.wipe("c");
+            Group members = new Group(
+                    Stream.of(itsMembers.split(" ")).map(name -> peer(name)).toList());
+            CopyFiles.plant(
+                    group,
+                    "c",
+                    Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
+                    Map.of("job/foreign", new byte[1]));
+            for (String name : group.names) {
+                loseTheRoster(group, name, Cause.EARLIER_RELEASE);
+            }
 
-group.start(List.of("a", "b"));
-group.runningNames().forEach(name -> await(() -> group.standing(name)));
-group.start("c");
+            group.start(List.of("a", "b"));
+            group.runningNames().forEach(name -> await(() -> group.standing(name)));
+            group.start("c");
 
-assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
-assertThat(group.get("job/own")).isEqualTo("kept");
-}}
+            assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
+            assertThat(group.get("job/own")).isEqualTo("kept");
+        }
+    }
 
-@Test
+    @Test
     void aMembersLaterCopyWithoutALabelIsNotPassedOverForAnOlderOne() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "early");

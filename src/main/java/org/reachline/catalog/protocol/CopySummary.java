@@ -1,9 +1,9 @@
 package org.reachline.catalog.protocol;
 
-import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -25,11 +25,12 @@ public record CopySummary(
         Position acknowledged,
         long digest,
         long changedAtMillis,
-        long bytes, Set<Long> someJobs) {
+        long bytes,
+        Set<Long> someJobs) {
     /** Every release has stored the record of a job under this prefix. */
-public static final String JOB_PREFIX = "job/";
+    public static final String JOB_PREFIX = "job/";
 
-/** From the worst. */
+    /** From the worst. */
     public enum Condition {
         /** Its snapshot is missing or damaged. */
         UNUSABLE,

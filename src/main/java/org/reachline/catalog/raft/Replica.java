@@ -138,7 +138,8 @@ public final class Replica implements AutoCloseable {
                 Position.NONE,
                 0,
                 table.changedAtMillis(),
-                table.bytes(), Set.of());
+                table.bytes(),
+                Set.of());
     }
 
     /** Returns how much disk space a majority of the members have left, as far as this member has heard. */

@@ -1,8 +1,8 @@
 package org.reachline.catalog.raft;
 
 import com.google.common.collect.Ordering;
-import java.util.Set;
 import java.io.IOException;
+import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
@@ -20,7 +20,7 @@ import org.reachline.catalog.protocol.Position;
 public record StoredCopy(Table table, CopySummary summary) {
     private static final int SAMPLED_JOBS = 64;
 
-/** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged. */
+    /** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged. */
     public static StoredCopy read(Copy copy, GroupId group) throws IOException {
         try {
             return read(copy, group, SegmentFile::read, CopySummary.Condition.READ);
@@ -67,6 +67,11 @@ public record StoredCopy(Table table, CopySummary summary) {
                         acknowledged,
                         table.digest(),
                         table.changedAtMillis(),
-                        table.bytes(), Set.copyOf(Ordering.natural().leastOf(table.fingerprints(CopySummary.JOB_PREFIX).values(), SAMPLED_JOBS))));
+                        table.bytes(),
+                        Set.copyOf(Ordering.natural()
+                                .leastOf(
+                                        table.fingerprints(CopySummary.JOB_PREFIX)
+                                                .values(),
+                                        SAMPLED_JOBS))));
     }
 }

@@ -1,7 +1,7 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.catalog.protocol.CopySummary;
 import com.google.common.base.Splitter;
+import org.reachline.catalog.protocol.CopySummary;
 
 /** The prefixes of the catalog's keys for a job. Its id follows each. */
 final class JobKeys {

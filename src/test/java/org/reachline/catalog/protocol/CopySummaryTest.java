@@ -1,9 +1,9 @@
 package org.reachline.catalog.protocol;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.reachline.catalog.protocol.CopySummary.Condition;
 

@@ -75,7 +75,7 @@ final class TracingMemoryTest {
 
     @Test
     @KnownIssue(
-            because = "the search for a trace has no limit of its own on time",
+            because = "it cannot tell that the trace is too long, and so uses up its allowance",
             failsWith = "three times the polls of the verdicts")
     void aCompositionDoesNotWaitLongForATraceThatIsTooLongToGive() {
         Budget thriceTheVerdicts = new Budget() {

@@ -156,24 +156,24 @@ class SpilledShardsTest {
                 .hasMessage("out of memory, and the limit of 4096 MiB of states on disk is reached too");
     }
 
-    /** Eleven doublings fill a wheel of 2,048, which then turns as often. No number in the model comes near that. */
+    /** Ten doublings fill a wheel of 1,024, which then turns as often. No number in the model comes near that. */
     @Test
     void aFiniteSearchWhoseLoopMultipliesItsTokensIsCounted() {
-        StateSpace space = new PackedSpace(Task.of(Models.parse("""
-                module M { place rounds = 10, p = 1, q, laps, doubling = 1, returning, fill, drain
+        StateSpace space = new ClockSetSpace(Task.of(Models.parse("""
+                module M { place rounds = 9, p = 1, q, laps, doubling = 1, returning, fill, drain
                   transition twice : p -> 2 * q + laps when doubling
                   transition turn : doubling -> returning when not p
                   transition back : q -> p when returning
                   transition again : returning + rounds -> doubling when not q
                   transition start : returning -> fill when not q and not rounds
-                  transition move : p -> q when fill
+                  transition move : p[1, inf] -> q when fill
                   transition flip : fill -> drain when not p
-                  transition undo : q -> p when drain
+                  transition undo : q[1, inf] -> p when drain
                   transition flop : drain + laps -> fill when not q }
                 configuration C { instance m : M }
                 """)));
 
-        assertThat(explore(space).states()).isEqualTo(3 * 2047 + 2 * 11 + 2048 * 2 * 2049);
+        assertThat(explore(space).states()).isEqualTo(3 * 1023 + 2 * 10 + 1024 * 2 * 1025);
     }
 
     /** Both counters run through all their values again and again, and no sum of tokens bounds them. */

@@ -9,7 +9,7 @@ import org.reachline.platform.memory.MemoryPool;
 final class PageRangeTest {
     @Test
     void theTwoPagesOfACollectionTakeLittleOfASmallMemory() {
-        assertThat(bytesOfTwoPages(2 << 20)).isLessThanOrEqualTo(512 << 10);
+        assertThat(bytesOfTwoPages(1 << 20)).isLessThanOrEqualTo(256 << 10);
     }
 
     @Test

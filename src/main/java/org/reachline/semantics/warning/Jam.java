@@ -12,6 +12,7 @@ import org.reachline.model.State;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
 
 /**
  * Guesses why a part of a line has stopped while the rest may go on. The line runs by itself for a while, so that all
@@ -21,6 +22,11 @@ import org.reachline.semantics.interpreter.Interpreter;
 final class Jam {
     private static final int STEPS = 1_000;
     private static final int MOST_EDGES_OF_A_STATE = 64;
+
+    /** What following the waits of an instance costs for each of its elements. */
+    private static final long WORK_OF_A_TRANSITION = 400;
+
+    private static final long WORK_OF_A_PLACE = 10;
 
     private final Configuration configuration;
     private final Interpreter interpreter;
@@ -38,15 +44,17 @@ final class Jam {
         run();
     }
 
-    /** Returns the waits at which those of some instances end. There are none if they go on. */
-    List<Standstill> causes(Predicate<Instance> concerned) {
+    /** Returns the waits at which those of some instances end. There are none if they go on. It pays only for the instances on the way. */
+    List<Standstill> causes(Predicate<Instance> concerned, WaitGraph waits, SearchBudget budget) {
+        budget.spend(waits.size());
         Obstacles obstacles = new Obstacles(configuration, state);
-        List<Instance> jammed = Standstill.basicInstances(configuration).stream()
-                .filter(instance -> firing.isEmpty()
-                        || (instance.transitions().stream().noneMatch(firing::get)
-                                && !obstacles.hasTimerRunning(instance)))
-                .toList();
-        return Standstill.of(WaitGraph.awaitedBy(concerned, jammed, obstacles), obstacles).stream()
+        Predicate<Instance> jammed = instance -> {
+            budget.spend(WORK_OF_A_PLACE * instance.places().size()
+                    + WORK_OF_A_TRANSITION * instance.transitions().size());
+            return firing.isEmpty()
+                    || (instance.transitions().stream().noneMatch(firing::get) && !obstacles.hasTimerRunning(instance));
+        };
+        return Standstill.of(waits.awaitedBy(concerned, jammed, obstacles), obstacles).stream()
                 .filter(Standstill::cause)
                 .toList();
     }

@@ -18,14 +18,14 @@ import org.reachline.semantics.interpreter.SearchBudget;
  * limit on their work. They are only hints, so one that is too much work or is interrupted names no cause. Not thread-safe.
  */
 public final class Jams {
-    private static final long WORK_OF_A_RUN = 40_000_000;
     private static final long WORK_OF_A_RESULT = 1_000_000_000;
-    /** Following the waits costs this much for each place and transition, and so does holding a run. */
-    private static final int WORK_OF_AN_ELEMENT = 200;
+    /** Holding a run costs this much for each place and transition, which limits their memory. */
+    private static final long WORK_OF_AN_ELEMENT = 200;
 
     private final Interpreter interpreter;
+    private final SearchBudget budget = new SearchBudget(WORK_OF_A_RESULT);
     private final Map<State, Optional<Jam>> runs = new HashMap<>();
-    private long workLeft = WORK_OF_A_RESULT;
+    private final Map<Integer, WaitGraph> waits = new HashMap<>();
 
     public Jams(Interpreter interpreter) {
         this.interpreter = interpreter;
@@ -33,28 +33,37 @@ public final class Jams {
 
     /** Returns the waits at which those of some instances end, once the line has run on from a state. */
     public List<Standstill> causes(State start, Predicate<Instance> concerned) {
-        if (workLeft <= 0) {
+        if (budget.workLeft() <= 0) {
             return List.of();
         }
-        Configuration net = interpreter.model().configurations().get(start.configuration());
-        workLeft -= (long) WORK_OF_AN_ELEMENT
-                * (net.places().size() + net.transitions().size());
-        return Interruption.unlessInterrupted(() -> {
-                    Interruption.poll();
-                    return runs.computeIfAbsent(start, this::run);
-                })
-                .flatMap(run -> run.map(jam -> jam.causes(concerned)))
+        return Interruption.unlessInterrupted(() -> NoVerdictException.unlessOverBudget(() -> guess(start, concerned))
+                        .orElse(List.of()))
                 .orElse(List.of());
     }
 
-    private Optional<Jam> run(State start) {
-        SearchBudget budget = new SearchBudget(WORK_OF_A_RUN);
+    private List<Standstill> guess(State start, Predicate<Instance> concerned) {
+        Configuration net = interpreter.model().configurations().get(start.configuration());
+        return runs.computeIfAbsent(start, _ -> run(net, start))
+                .map(jam -> jam.causes(
+                        concerned,
+                        waits.computeIfAbsent(
+                                start.configuration(), _ -> new WaitGraph(Standstill.basicInstances(net))),
+                        budget))
+                .orElse(List.of());
+    }
+
+    /** A run may take half of the work that is left, so that one which is too hard leaves some for the others. */
+    private Optional<Jam> run(Configuration net, State start) {
+        budget.spend(
+                WORK_OF_AN_ELEMENT * (net.places().size() + net.transitions().size()));
+        long allowed = budget.workLeft() / 2;
+        SearchBudget share = new SearchBudget(allowed);
         try {
-            return Optional.of(new Jam(interpreter.within(budget), start));
+            return Optional.of(new Jam(interpreter.within(share), start));
         } catch (NoVerdictException overBudget) {
             return Optional.empty();
         } finally {
-            workLeft -= WORK_OF_A_RUN - budget.workLeft();
+            budget.renew(budget.workLeft() - allowed + share.workLeft());
         }
     }
 }

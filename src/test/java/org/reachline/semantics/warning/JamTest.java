@@ -3,6 +3,7 @@ package org.reachline.semantics.warning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Model;
 import org.reachline.model.State;
@@ -47,13 +48,38 @@ final class JamTest {
     }
 
     @Test
+    void aJamHasItsCauseBesideHundredsOfPartsThatKeepMoving() {
+        Model busy = withLamps(300);
+
+        assertThat(new Jams(new Interpreter(busy))
+                        .causes(broken(busy, 0), instance -> instance.path().equals("b")))
+                .extracting(Standstill::instance)
+                .containsExactly("b");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "the line is run from each last state, within one budget",
+            failsWith = "the causes in a later state")
+    void failuresThatEndInManyStatesOfABusyLineEachHaveTheirCause() {
+        Model busy = withLamps(300);
+        Jams jams = new Jams(new Interpreter(busy));
+
+        for (int failure = 0; failure < 100; failure++) {
+            assertThat(jams.causes(
+                            broken(busy, failure), instance -> instance.path().equals("b")))
+                    .as(failure == 0 ? "the first causes" : "the causes in a later state")
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
     void whatStillMovesOrOnlyTakesLongIsNoJam() {
         assertThat(causes("lamp")).isEmpty();
         assertThat(causes("oven")).isEmpty();
     }
 
     @Test
-    @KnownIssue(because = "all guesses of a result share one budget", failsWith = "the causes of a later failure")
     void eachOfManyFailuresOfALargeLineHasItsCause() {
         Model large = Models.parse(
                 TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
@@ -66,6 +92,21 @@ final class JamTest {
                     .as(failure == 0 ? "the first causes" : "the causes of a later failure")
                     .contains("b");
         }
+    }
+
+    private static Model withLamps(int count) {
+        return Models.parse(TEXT.replace("instance lamp : Lamp", ExtremeModels.repeat(count, "instance lamp# : Lamp")));
+    }
+
+    /** Returns one of many states in which the second station has broken. */
+    private static State broken(Model line, int variant) {
+        List<String> places = line.configurations().getFirst().places().stream()
+                .map(place -> place.name())
+                .toList();
+        State state = State.declared(line, 0);
+        Map.of("b.empty", 0, "b.busy", 1, "b.left", 0, "d.left", 1 + variant)
+                .forEach((place, tokens) -> state.marking()[places.indexOf(place)] = tokens);
+        return state;
     }
 
     private static List<Standstill> causes(String path) {

@@ -30,7 +30,8 @@ record DotWriter(Model model, Supplier<StateFindings> findings) implements Graph
                         Markings.describe(model, state).stream())
                 .map(DotWriter::escape)
                 .collect(Collectors.joining("\\n"));
-        String found = findings.get().in(state).stream().map(DotWriter::escape).collect(Collectors.joining("\\n"));
+        String found =
+                findings.get().in(number, state).stream().map(DotWriter::escape).collect(Collectors.joining("\\n"));
         out.append("  " + number + " [label=\"" + label + '"'
                 + (found.isEmpty() ? "" : ", xlabel=\"" + found + '"')
                 + (deadlock && !findings.get().endsAsPlanned(state)

@@ -19,7 +19,7 @@ record MarkingsWriter(Model model, Supplier<StateFindings> findings) implements 
     @Override
     public void state(long number, Supplier<State> shown, boolean deadlock, StringBuilder out) {
         State state = shown.get();
-        List<String> found = findings.get().in(state);
+        List<String> found = findings.get().in(number, state);
         String ending = findings.get().endsAsPlanned(state) ? "planned end" : "deadlock";
         out.append(Stream.of(
                         Long.toString(number),

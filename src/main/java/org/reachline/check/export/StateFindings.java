@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.reachline.check.EndSearch;
 import org.reachline.check.KeepLoss;
 import org.reachline.model.Invariant;
@@ -27,18 +28,19 @@ final class StateFindings {
     private final Interpreter interpreter;
     private final List<KeepLoss> losses;
     private final StandstillSearch standstills;
-    private final TimeLockedStates timeLocks;
+    private final LongPredicate timeLocks;
 
     /** What a question about each property may cost. Each that fails halves it, so that hard states do not stall the walk. */
     private final Map<Allowance, Long> work = new EnumMap<>(Allowance.class);
 
-    StateFindings(Model model, Marks marks) {
+    /** Takes the test of a state's id for a time lock. */
+    StateFindings(Model model, Marks marks, LongPredicate timeLocks) {
         this.model = model;
         this.marks = marks;
         interpreter = new Interpreter(model);
         losses = KeepLoss.in(model);
         standstills = new StandstillSearch(model, interpreter);
-        timeLocks = new TimeLockedStates(interpreter);
+        this.timeLocks = timeLocks;
     }
 
     /** Whether a deadlock in this state's configuration is a planned end. */
@@ -46,7 +48,7 @@ final class StateFindings {
         return marks.plannedEnds().contains(state.configuration());
     }
 
-    List<String> in(State state) {
+    List<String> in(long id, State state) {
         List<Invariant> invariants =
                 model.configurations().get(state.configuration()).invariants();
         List<String> findings = new ArrayList<>();
@@ -58,7 +60,7 @@ final class StateFindings {
             long allowed = Math.max(
                     work.getOrDefault(property, TimeLockSearch.MOST_WORK),
                     LEAST_WORK_OF_A_BYTE * State.heapBytes(state.marking().length));
-            Optional<Boolean> fails = NoVerdictException.unlessOverBudget(() -> fails(property, state, allowed));
+            Optional<Boolean> fails = NoVerdictException.unlessOverBudget(() -> fails(property, id, state, allowed));
             if (fails.isEmpty()) {
                 work.put(property, allowed / 2);
                 findings.add("undecided " + property.word());
@@ -69,13 +71,13 @@ final class StateFindings {
         return findings;
     }
 
-    private boolean fails(Allowance property, State state, long allowed) {
+    private boolean fails(Allowance property, long id, State state, long allowed) {
         return switch (property) {
             case NO_STANDSTILL -> {
                 standstills.limitWork(allowed);
                 yield standstills.isStandstill(state) && mayMissAllEnds(state, allowed);
             }
-            case NO_TIME_LOCK -> timeLocks.contains(state, allowed);
+            case NO_TIME_LOCK -> timeLocks.test(id);
             case KEEP_ALL_LOSES_NOTHING -> losses.stream().anyMatch(loss -> loss.occursIn(state));
             default -> false;
         };

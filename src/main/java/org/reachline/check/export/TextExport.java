@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.platform.concurrent.Parallel;
 import org.reachline.states.numbered.GraphSample;
 import org.reachline.states.numbered.GraphWalker;
@@ -63,7 +65,10 @@ public record TextExport(NumberedGraph graph, Marks marks, int threads, ExportWa
     }
 
     private Supplier<StateFindings> findings(Marks shown) {
-        return ThreadLocal.withInitial(() -> new StateFindings(graph.model(), shown))::get;
+        LongPredicate timeLocks = shown.failedProperties().containsValue(Allowance.NO_TIME_LOCK)
+                ? TimeLockedStates.in(graph)
+                : _ -> false;
+        return ThreadLocal.withInitial(() -> new StateFindings(graph.model(), shown, timeLocks))::get;
     }
 
     private long estimateBytes(GraphWriter writer) {

@@ -1,66 +1,124 @@
 package org.reachline.check.export;
 
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import org.reachline.model.Move;
-import org.reachline.model.State;
-import org.reachline.platform.failure.NoVerdictException;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.function.LongPredicate;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.store.ScratchFile;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
 import org.reachline.semantics.interpreter.TimeLockSearch;
+import org.reachline.states.numbered.EdgeAction;
+import org.reachline.states.numbered.GraphVisitor;
+import org.reachline.states.numbered.GraphWalker;
+import org.reachline.states.numbered.IdRange;
+import org.reachline.states.numbered.NumberedEdges;
+import org.reachline.states.numbered.NumberedGraph;
+import org.reachline.states.numbered.NumberedStates;
 
 /**
- * Tells the time locks among the states of a walk. Steps lead from a time lock only to others, so one search answers for
- * the states that follow it. Not thread-safe.
+ * Finds all time locks of a graph. One walk notes the steps that leave frozen states, and one search follows them backwards from the states that
+ * are not frozen. What it does not reach is locked. Its tables lie in temporary files.
  */
-final class TimeLockedStates {
-    private static final long REMEMBERED_BYTES = 16 << 20;
+final class TimeLockedStates implements GraphVisitor {
+    private static final int BUFFERED_WORDS = 1 << 15;
+    private static final long NONE = 0;
+    private static final long END = -1;
 
-    private final Interpreter interpreter;
-    private final SearchBudget budget = new SearchBudget(0);
-    private final TimeLockSearch search;
-    private final Set<State> locked = new HashSet<>();
-    private long lockedBytes;
+    private final TimeLockSearch rules;
 
-    TimeLockedStates(Interpreter interpreter) {
-        this.interpreter = interpreter.within(budget);
-        search = new TimeLockSearch(interpreter.model(), interpreter, budget);
+    /** Two words for each step: its source, and the number of the previous step with its target. Steps count from 1. */
+    private final ScratchFile steps;
+
+    private final LongArrayList buffered = new LongArrayList();
+
+    /** For each state, the number of the last step into it. */
+    private final MemorySegment lastSteps;
+
+    /** For each state that the search has reached, the next on its stack. Ids are stored plus 1. */
+    private final MemorySegment reached;
+
+    private long top = END;
+    private long stepCount;
+    private boolean frozen;
+
+    private TimeLockedStates(NumberedGraph graph, ScratchFile steps) {
+        this.steps = steps;
+        rules = new TimeLockSearch(graph.model(), new Interpreter(graph.model()), new SearchBudget(Long.MAX_VALUE));
+        lastSteps = graph.newWordForEachState();
+        reached = graph.newWordForEachState();
     }
 
-    /** Throws {@link NoVerdictException} if the answer takes more than this much of a {@link SearchBudget}. */
-    boolean contains(State state, long work) {
-        if (locked.contains(state)) {
-            return true;
+    /** Returns a thread-safe test of ids, which works until the graph is closed. */
+    static LongPredicate in(NumberedGraph graph) {
+        try (ScratchFile steps = graph.newScratchFile();
+                Arena arena = Arena.ofConfined()) {
+            TimeLockedStates search = new TimeLockedStates(graph, steps);
+            new GraphWalker(graph, search).walk(new IdRange(0, graph.states()));
+            search.flush();
+            search.goBackwards(steps.map(arena));
+            return search::isUnreached;
         }
-        budget.renew(work);
-        if (!search.isTimeLock(state)) {
-            return false;
-        }
-        budget.renew(work - budget.workLeft());
-        var _ = NoVerdictException.unlessOverBudget(() -> rememberFrom(state));
-        return true;
     }
 
-    /** Goes breadth first. Returns whether there was room for all. */
-    private boolean rememberFrom(State start) {
-        if (lockedBytes > REMEMBERED_BYTES) {
-            locked.clear();
-            lockedBytes = 0;
+    @Override
+    public int mostStates() {
+        return 1;
+    }
+
+    @Override
+    public void states(NumberedStates block, boolean anyEdges) {
+        Interruption.poll();
+        frozen = rules.isFrozen(block.state(0));
+        if (!frozen) {
+            reach(block.firstId());
         }
-        Queue<State> pending = new ArrayDeque<>(List.of(start));
-        boolean full = false;
-        while (!full && !pending.isEmpty()) {
-            full = interpreter.anyEdge(pending.remove(), edge -> {
-                if (edge.move() instanceof Move.Fire && locked.add(edge.target())) {
-                    pending.add(edge.target());
-                    lockedBytes += State.heapBytes(start.marking().length);
-                }
-                return lockedBytes > REMEMBERED_BYTES;
-            });
+    }
+
+    @Override
+    public void edges(EdgeAction action, NumberedEdges block) {
+        if (!frozen || action.switchName() != null) {
+            return;
         }
-        return !full;
+        for (int edge = 0; edge < block.size(); edge++) {
+            buffered.add(block.source(edge));
+            buffered.add(lastSteps.getAtIndex(JAVA_LONG, block.target(edge)));
+            lastSteps.setAtIndex(JAVA_LONG, block.target(edge), ++stepCount);
+        }
+        if (buffered.size() >= BUFFERED_WORDS) {
+            flush();
+        }
+    }
+
+    private void flush() {
+        steps.append(buffered);
+        buffered.clear();
+    }
+
+    private void goBackwards(MemorySegment noted) {
+        while (top != END) {
+            Interruption.poll();
+            long state = top - 1;
+            top = reached.getAtIndex(JAVA_LONG, state);
+            for (long step = lastSteps.getAtIndex(JAVA_LONG, state);
+                    step != NONE;
+                    step = noted.getAtIndex(JAVA_LONG, 2 * step - 1)) {
+                reach(noted.getAtIndex(JAVA_LONG, 2 * step - 2));
+            }
+        }
+    }
+
+    private void reach(long state) {
+        if (isUnreached(state)) {
+            reached.setAtIndex(JAVA_LONG, state, top);
+            top = state + 1;
+        }
+    }
+
+    private boolean isUnreached(long state) {
+        return reached.getAtIndex(JAVA_LONG, state) == NONE;
     }
 }

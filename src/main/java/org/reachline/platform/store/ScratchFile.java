@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicLong;
+import org.reachline.platform.concurrent.Interruption;
 
 /** A file that only grows, and has no name, so that nothing is left of it however the process ends. Thread-safe. */
 public final class ScratchFile implements AutoCloseable {
@@ -106,6 +107,21 @@ public final class ScratchFile implements AutoCloseable {
     public MemorySegment map(Arena arena) {
         try {
             return channel.map(FileChannel.MapMode.READ_ONLY, 0, length.get(), arena);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Adds zeros, and maps them for writing. They are really written, so that a full disk shows here and not at a later access. Nobody else may add meanwhile. */
+    public MemorySegment appendZeros(long count, Arena arena) {
+        long start = length();
+        byte[] zeros = new byte[BYTES_AT_ONCE];
+        for (long left = count; left > 0; left -= zeros.length) {
+            Interruption.poll();
+            append(ByteBuffer.wrap(zeros, 0, (int) Math.min(left, zeros.length)));
+        }
+        try {
+            return channel.map(FileChannel.MapMode.READ_WRITE, start, count, arena);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -157,7 +157,7 @@ public final class TimeLockSearch {
     }
 
     /** Whether a transition is due at once although some clock has not stopped, and no urgent switch is open. */
-    private boolean isFrozen(State state) {
+    public boolean isFrozen(State state) {
         return interpreter.longestWait(state) == 0
                 && !interpreter.isUrgent(state)
                 && anyClockRuns(interpreter.net(state), state, IntStream.range(0, state.marking().length));

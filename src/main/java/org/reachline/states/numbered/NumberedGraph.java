@@ -51,6 +51,7 @@ public final class NumberedGraph implements AutoCloseable {
     final SortedMap<Integer, MarkingTable> tables = new TreeMap<>();
 
     private final Arena arena;
+    private final Path scratchFolder;
     private final long states;
     private final long initialRank;
 
@@ -89,6 +90,7 @@ public final class NumberedGraph implements AutoCloseable {
 
     private NumberedGraph(Model model, GraphManifest manifest, GraphSource source, Means means, Arena arena) {
         this.arena = arena;
+        scratchFolder = means.scratchFolder();
         nets = new Nets(Task.of(model));
         states = manifest.states();
         int[][] clockOrders = ClockOrders.of(model);
@@ -162,6 +164,18 @@ public final class NumberedGraph implements AutoCloseable {
                 .forEach(table ->
                         out.write(table.configuration).write(table.endRank).writeList(table.timedPlaces));
         return out.toBytes();
+    }
+
+    /** Returns a temporary file beside the graph's own. */
+    public ScratchFile newScratchFile() {
+        return new ScratchFile(scratchFolder);
+    }
+
+    /** Returns a table of zeros in a temporary file, which lasts until the graph is closed. */
+    public MemorySegment newWordForEachState() {
+        try (ScratchFile file = newScratchFile()) {
+            return file.appendZeros(states * Long.BYTES, arena);
+        }
     }
 
     @Override

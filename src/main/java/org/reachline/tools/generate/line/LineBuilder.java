@@ -25,6 +25,11 @@ public final class LineBuilder {
         this.random = random;
     }
 
+    /** Returns an empty builder that goes on with the next draws. */
+    public LineBuilder again() {
+        return new LineBuilder(name, random);
+    }
+
     /** Defines all the modules of a resource. */
     public void defineFrom(String resource) {
         Modules.read(resource).forEach((module, text) -> modules.put(ownName(module), text));

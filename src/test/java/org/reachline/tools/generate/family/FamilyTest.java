@@ -12,11 +12,18 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.reachline.check.Result;
+import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.State;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.MemoryStore;
+import org.reachline.testing.Models;
 import org.reachline.tools.generate.line.Line;
 import org.reachline.tools.generate.line.LineText;
 
@@ -50,6 +57,20 @@ final class FamilyTest {
             Line line = family.design("Line", Math.pow(10, power), power).withDegradedModes(4);
 
             assertThat(ModelReader.read(write(line)).configurations()).hasSize(family == Family.CHANGEOVER ? 44 : 5);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TRANSFER, 34", "BOTTLING, 6"})
+    void aSeedWhoseFirstDrawsWouldMakeATinyLineGetsALargeOne(Family family, long seed) {
+        ParsedModel model = ModelReader.parse(Models.sources(LineText.alone(family.design("Line", 1e7, seed))));
+
+        try (LocalChecker checker = new LocalChecker(folder, new MemoryStore(), 2, 1 << 28)) {
+            Result result = checker.check("line", () -> model, CheckOptions.DEFAULT)
+                    .result()
+                    .join();
+
+            assertThat(((Result.Complete) result).states().longValue()).isGreaterThan(1_000_000);
         }
     }
 

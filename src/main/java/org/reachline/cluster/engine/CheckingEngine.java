@@ -141,13 +141,18 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         return explorer.busy();
     }
 
-    @Override
-    public void close() {
+    /** Ends its own work, and waits until its results are stored. It holds values for other nodes until it is closed. */
+    public void finishWork() {
         speed.close();
         jobThreads.abandon();
         disk.close();
         explorer.close();
         planner.close();
+    }
+
+    @Override
+    public void close() {
+        finishWork();
         store.close();
     }
 }

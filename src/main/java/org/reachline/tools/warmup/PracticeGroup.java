@@ -52,13 +52,17 @@ final class PracticeGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        tasks.withdrawAll();
-        closeParts();
+        try {
+            tasks.withdrawAll().join();
+        } finally {
+            closeParts();
+        }
     }
 
-    /** The first engine closes first, since it still writes its last results to the others' stores. */
+    /** Each engine writes its last results to the others' stores, so all finish before any closes. The closer goes backwards. */
     private void closeParts() throws IOException {
-        engines.reversed().forEach(engine -> parts.register(engine::close));
+        engines.forEach(engine -> parts.register(engine::close));
+        engines.reversed().forEach(engine -> parts.register(engine::finishWork));
         parts.close();
     }
 

@@ -62,9 +62,11 @@ final class PracticeTasks implements Engine.TaskRequests {
         Optional.ofNullable(running.get(run)).ifPresent(Engine.Coordinator::cancel);
     }
 
-    synchronized void withdrawAll() {
+    /** Completes once the attempt under way has ended, and so writes nothing more. */
+    synchronized CompletableFuture<?> withdrawAll() {
         wanted.clear();
         List.copyOf(running.values()).forEach(Engine.Coordinator::cancel);
+        return last;
     }
 
     private synchronized CompletableFuture<TaskEnding> attempt(TaskSpec task) {

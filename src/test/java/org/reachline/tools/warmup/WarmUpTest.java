@@ -1,8 +1,11 @@
 package org.reachline.tools.warmup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 
 class WarmUpTest {
     private static final long MEMORY_BYTES = 512 << 20;
@@ -37,6 +42,25 @@ class WarmUpTest {
         assertThat(practise(() -> true, line, revision, SMALL)).isEqualTo(3);
         assertThat(foreign).exists();
         assertThat(data.toFile().list()).containsExactly("warm-up");
+    }
+
+    @Test
+    @ResourceLock(Resources.SYSTEM_ERR)
+    void anExerciseThatIsCutShortLogsNoFaultOfItsStores() throws Exception {
+        Exercise night = Exercises.all().get(1);
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream errors = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            for (int millis = 50; millis <= 600; millis += 50) {
+                var _ = practise(() -> true, new Exercise(night.models(), night.options(), Duration.ofMillis(millis)));
+            }
+        } finally {
+            System.setErr(errors);
+        }
+
+        assertThat(log.toString(UTF_8)).doesNotContain("will not be reused");
+        assertThat(data).isEmptyDirectory();
     }
 
     @Test

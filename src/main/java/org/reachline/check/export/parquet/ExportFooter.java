@@ -21,6 +21,18 @@ record ExportFooter(long rows) {
 
     /** Returns nothing for a file of any other origin, or one whose footer is damaged. */
     static Optional<ExportFooter> of(Path file) throws IOException {
+        return read(file)
+                .filter(footer -> footer.isSetKey_value_metadata()
+                        && footer.getKey_value_metadata().stream().anyMatch(entry -> GRAPH_KEY.equals(entry.getKey())))
+                .map(footer -> new ExportFooter(footer.getNum_rows()));
+    }
+
+    /** Whether a file has a sound footer, whoever wrote it. */
+    static boolean isAnyIn(Path file) throws IOException {
+        return read(file).isPresent();
+    }
+
+    private static Optional<FileMetaData> read(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
             long end = channel.size() - TAIL_BYTES;
             if (end <= 0) {
@@ -36,14 +48,9 @@ record ExportFooter(long rows) {
         }
     }
 
-    private static Optional<ExportFooter> parse(InputStream content) {
+    private static Optional<FileMetaData> parse(InputStream content) {
         try {
-            FileMetaData footer = Util.readFileMetaData(content, /* skipRowGroups= */ true);
-            return footer.isSetKey_value_metadata()
-                            && footer.getKey_value_metadata().stream()
-                                    .anyMatch(entry -> GRAPH_KEY.equals(entry.getKey()))
-                    ? Optional.of(new ExportFooter(footer.getNum_rows()))
-                    : Optional.empty();
+            return Optional.of(Util.readFileMetaData(content, /* skipRowGroups= */ true));
         } catch (IOException | RuntimeException _) {
             // Thrift throws either at bytes that are no footer.
             return Optional.empty();

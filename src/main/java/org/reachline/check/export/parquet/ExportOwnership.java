@@ -52,11 +52,19 @@ final class ExportOwnership {
             require(
                     table,
                     file -> (file.equals(steps) || folder.firstIdOf(file).isPresent())
-                            && (listedSizes.containsEntry(file, Files.size(file))
+                            && ((listedSizes.containsEntry(file, Files.size(file)) && hasLostItsFooter(file))
                                     || (listed.contains(file) && hasLostItsEnd(file))
                                     || Files.size(file) == 0
                                     || ExportFooter.of(file).isPresent()));
         }
+    }
+
+    /** Whether it begins as a Parquet file does, or with the zeros of a lost write, and no program could read its footer. */
+    private static boolean hasLostItsFooter(Path file) throws IOException {
+        ByteSource content = MoreFiles.asByteSource(file);
+        return (content.slice(0, MAGIC.size()).contentEquals(MAGIC)
+                        || content.slice(0, HEAD_BYTES).contentEquals(ByteSource.wrap(new byte[HEAD_BYTES])))
+                && !ExportFooter.isAnyIn(file);
     }
 
     /** Whether it begins as a Parquet file does, but does not end so. */

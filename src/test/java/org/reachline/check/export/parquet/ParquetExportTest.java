@@ -1,5 +1,6 @@
 package org.reachline.check.export.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,24 @@ class ParquetExportTest {
             assertThat(DuckDb.query(output, "select count(*), count(distinct id) from states"))
                     .containsExactly("279841|279841");
             assertThat(DuckDb.query(output, "select count(*) from edges")).containsExactly(Long.toString(EDGES));
+        }
+    }
+
+    @Test
+    void aUsersFileOfAListedTablesSizeStays() throws IOException {
+        Path file = folder.resolve("graph/states/0000000000000.parquet");
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            export(graph, 1, 9);
+            String table = Files.readString(file, ISO_8859_1);
+            for (String own :
+                    List.of("x".repeat(table.length()), table.replace("reachline.graph", "another.program"))) {
+                Files.writeString(file, own, ISO_8859_1);
+
+                assertThatThrownBy(() -> export(graph, Integer.MAX_VALUE, 9))
+                        .hasMessageContaining("is no file of an export");
+
+                assertThat(file).hasBinaryContent(own.getBytes(ISO_8859_1));
+            }
         }
     }
 

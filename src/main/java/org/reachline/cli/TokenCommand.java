@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
@@ -44,7 +46,12 @@ final class TokenCommand {
                     holdsToken(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
         }
         try (ClusterClient client = new ClusterClient(cluster)) {
-            cluster.forClient(client.createToken(name)).write(file);
+            ClusterFile forClient = cluster.forClient(client.createToken(name));
+            // Access that was given to a group stays, but no token is meant for everyone.
+            if (Files.exists(file) && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+                Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+            }
+            forClient.write(file);
         }
         spec.commandLine().getOut().println("Wrote " + file + ". Give it to " + name + " alone.");
     }

@@ -8,10 +8,17 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -60,6 +67,55 @@ class LocalClusterTest {
         up(3).expect(0);
 
         assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    @Test
+    void anEmptyOrOverlongKeyIsRefused() throws Exception {
+        up(1).expect(0);
+
+        assertThat(submitThroughTheApi("")).isEqualTo(400);
+        assertThat(submitThroughTheApi("k".repeat(100_000))).isEqualTo(400);
+        assertThat(submitThroughTheApi("k")).isEqualTo(201);
+    }
+
+    @Test
+    void aTokenNeverGoesIntoAFileThatEveryoneCanRead() throws Exception {
+        up(1).expect(0);
+        Path file = folder.resolve("ada.json");
+        onCluster("token", "create", "ada", "-o", file).expect(0);
+
+        for (var modes :
+                Map.of("rw-r--r--", "rw-------", "rw-r-----", "rw-r-----").entrySet()) {
+            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(modes.getKey()));
+            onCluster("token", "create", "ada", "-o", file).expect(0);
+
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                    .isEqualTo(modes.getValue());
+        }
+    }
+
+    /** Such a node has a node's command line, and hangs up on this release's greeting. */
+    @Test
+    void upNamesARunningNodeOfAnotherReleaseAndStartsNothing() throws Exception {
+        up(1).expect(0);
+        stop();
+        Path root = folder.resolve("cluster").toRealPath();
+        ownNodes.add(new ProcessBuilder("sh", "-c", "read line", "--data", root + "/node-1").start());
+        Files.writeString(
+                root.resolve("pids/node-1"), String.valueOf(ownNodes.getLast().pid()));
+        try (ExecutorService thread = Executors.newSingleThreadExecutor();
+                ServerSocket port = new ServerSocket(firstPort, 0, InetAddress.getLoopbackAddress())) {
+            var _ = thread.submit(() -> {
+                while (true) {
+                    try (Socket link = port.accept()) {
+                        var _ = link.getInputStream().read(new byte[1024]);
+                    }
+                }
+            });
+
+            assertThat(up(2).expect(3).err()).contains("node-1 runs another release", "cluster down");
+        }
+        assertThat(root.resolve("pids/node-2")).doesNotExist();
     }
 
     @Test
@@ -417,6 +473,21 @@ class LocalClusterTest {
         long pid =
                 Long.parseLong(Files.readString(folder.resolve("cluster/pids").resolve(node)));
         assertThat(ProcessHandle.of(pid).orElseThrow().destroyForcibly()).isTrue();
+    }
+
+    private int submitThroughTheApi(String key) throws Exception {
+        String secret = ClusterFile.read(folder.resolve("cluster/cluster.json"))
+                .credentials()
+                .secret();
+        String body = """
+                {"key": "%s", "sources": {"main": "m", "files": {"m": ""}}}""".formatted(key);
+        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (firstPort + 1) + "/api/v1/jobs"))
+                .headers("Accept", "*/*", "Authorization", "Bearer " + secret)
+                .POST(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
     }
 
     private List<Peer> members() throws Exception {

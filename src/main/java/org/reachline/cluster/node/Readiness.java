@@ -5,7 +5,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Failures;
 import org.reachline.cluster.RefusedException;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.OtherProtocolException;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
 
 /** Asks nodes, from outside the cluster, whether they are ready for work. */
@@ -23,5 +26,12 @@ public final class Readiness {
                         ? CompletableFuture.failedFuture(
                                 new IOException(node.name() + " is refused: " + refusal.getMessage()))
                         : CompletableFuture.completedFuture(false));
+    }
+
+    /** Completes with whether the node rejects this release's greeting. One that ends at that moment looks the same. */
+    public static CompletableFuture<Boolean> rejectsGreeting(Peer node, Transport transport) {
+        return transport
+                .call(node, Topic.SCHEDULE, Cbor.write(new ClientRequest.IsReady(false)), RequestServer.TIME_LIMIT)
+                .handle((_, failure) -> failure != null && Failures.cause(failure) instanceof OtherProtocolException);
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.cluster.process;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -50,6 +51,7 @@ final class Launch {
         for (Peer node : layout.peers()) {
             requireItsPort(node);
         }
+        requireThisRelease();
         run(layout.peers(), false);
     }
 
@@ -84,6 +86,26 @@ final class Launch {
                     throw failure(unready.getFirst(), "did not become ready");
                 } else {
                     Uninterruptibles.sleepUninterruptibly(POLL);
+                }
+            }
+        }
+    }
+
+    /** Running nodes of another protocol would never answer. Each is asked twice, since it may just be ending. */
+    private void requireThisRelease() throws IOException {
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            Map<Peer, CompletableFuture<Boolean>> rejections = Maps.toMap(
+                    layout.peers().stream()
+                            .filter(node -> processes.find(node).isPresent())
+                            .toList(),
+                    node -> Readiness.rejectsGreeting(node, transport));
+            for (Map.Entry<Peer, CompletableFuture<Boolean>> rejection : rejections.entrySet()) {
+                Peer node = rejection.getKey();
+                if (rejection.getValue().join()
+                        && Readiness.rejectsGreeting(node, transport).join()) {
+                    throw new IOException(
+                            node.name()
+                                    + " runs another release. To upgrade, stop all nodes with 'cluster down', back up the catalog, and run 'cluster up' again");
                 }
             }
         }

@@ -62,6 +62,34 @@ class LauncherTest {
     }
 
     @Test
+    void aLogHasNoControlCharacterOfAName() throws Exception {
+        CommandRun run =
+                reachline("check", pusher, "--threads", 1, "--memory", "64m", "--data", pusher + "/odd\u001b[2J");
+
+        assertThat(run.expect(1).err())
+                .containsPattern("Cannot write.*odd.\\[2J")
+                .doesNotContain("\u001b");
+    }
+
+    @Test
+    void aColonInTheInstallationsPathIsNamedAsTheCause() throws Exception {
+        String script = "mkdir a:b && cp -L reachline a:b && a:b/reachline --version";
+
+        assertThat(launch(List.of("sh", "-c", script)).expect(3).err()).contains("a:b", "colon");
+    }
+
+    @Test
+    void aUserWithoutAHomeGetsNoCacheInTheWorkingFolder(@TempDir Path work) throws Exception {
+        String script =
+                "cd \"$0\"; REACHLINE_JAVA_OPTIONS='-Duser.home=?' \"$OLDPWD/reachline\" check \"$1\" --threads 1 --memory 64m";
+
+        launch(List.of("env", "-u", "HOME", "-u", "XDG_CACHE_HOME", "sh", "-c", script), work, pusher)
+                .expect(1);
+
+        assertThat(work).isEmptyDirectory();
+    }
+
+    @Test
     void aJvmThatCannotStartGivesNoVerdict() throws Exception {
         for (String command : List.of("check", "node")) {
             CommandRun run = launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx8gb", "./reachline"), command, pusher);

@@ -20,6 +20,9 @@ import picocli.CommandLine.Option;
 
 /** Where models are checked: on a cluster if one is named, and else on this machine. */
 public final class Venue {
+    /** Nothing can be written below it, so a user without a home keeps nothing. */
+    private static final Path NO_HOME = Path.of("/dev/null");
+
     @Mixin
     private ConnectionOption connection;
 
@@ -30,7 +33,7 @@ public final class Venue {
             names = "--data",
             paramLabel = "DIR",
             description =
-                    "Without a cluster: where reusable results and checkpoints are kept. If it cannot be written, the check warns and keeps nothing. Default: ~/.cache/reachline.")
+                    "Without a cluster: where reusable results and checkpoints are kept. If it cannot be written, the check warns and keeps nothing. Default: reachline in XDG_CACHE_HOME or ~/.cache.")
     private @Nullable Path data;
 
     @Option(
@@ -83,12 +86,17 @@ public final class Venue {
     private static Path cacheFolder() {
         return variable("XDG_CACHE_HOME")
                 .orElseGet(() -> variable("HOME")
-                        .orElse(Path.of(System.getProperty("user.home")))
+                        .or(() -> absolute(System.getProperty("user.home")))
+                        .orElse(NO_HOME)
                         .resolve(".cache"))
                 .resolve("reachline");
     }
 
     private static Optional<Path> variable(String name) {
-        return Optional.ofNullable(System.getenv(name)).map(Path::of).filter(Path::isAbsolute);
+        return absolute(System.getenv(name));
+    }
+
+    private static Optional<Path> absolute(@Nullable String path) {
+        return Optional.ofNullable(path).map(Path::of).filter(Path::isAbsolute);
     }
 }

@@ -34,6 +34,21 @@ class SchedulingTest {
                 .noneMatch(member -> cluster.members.contains(member.node().peer));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {24, 200})
+    void theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits(int nodes) {
+        Simulation cluster = Simulation.settled(nodes);
+        cluster.submit("ann", NO_REUSE, tasks(0, 2 * nodes, 1e9));
+
+        cluster.time.pass(20_000);
+
+        assertThat(cluster.attempts.stream()
+                        .flatMap(attempt -> attempt.group.members().stream())
+                        .map(member -> member.node().peer)
+                        .distinct())
+                .hasSize(nodes - (nodes < 200 ? 1 : cluster.members.size()));
+    }
+
     @Test
     void aNewTaskTakesCoresFromARunningGroupWhichGetsThemBack() {
         Simulation cluster = Simulation.settled(100);

@@ -75,6 +75,17 @@ class MisreadJobsTest {
     }
 
     @Test
+    void selectedJobsArePrintedOldestFirst() {
+        // The fake takes the first id in the alphabet for the newest.
+        add("b-second", BROKEN);
+        add("a-third", BROKEN);
+
+        assertThat(run("result", "--owner=ada", "--json")).isOne();
+
+        assertThat(output.toString()).containsSubsequence("\"clean\"", "\"b-second\"", "\"a-third\"");
+    }
+
+    @Test
     void aQueryWithNoAnswerIsNoCheckEither() throws IOException {
         Path model = Files.writeString(folder.resolve("lamp.tnces"), LAMP);
         jobs.acknowledge = job -> jobs.cancel(job, null).thenApply(_ -> job);

@@ -138,6 +138,20 @@ class TraceMemoryTest {
         }
     }
 
+    @Test
+    void aCancelEndsTheTracing() {
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / 4 / states, 1);
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(() -> exploration.progress().phase() == Progress.Phase.TRACING, Duration.ofHours(1));
+        assertThat(exploration.outcome()).isNotDone();
+
+        exploration.cancel();
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(1));
+
+        assertThat(exploration.outcome()).isCompletedExceptionally();
+    }
+
     private CompletableFuture<Outcome> outcome(boolean coordinatorFull, boolean lastResort) {
         return explore(coordinatorFull, lastResort, true).outcome();
     }

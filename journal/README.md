@@ -142,6 +142,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [What the design review said could go](what-could-go.md)
 - [Running the tests in four minutes](quick-tests.md)
 - [Tests of known issues, and three loosened assertions](strict-tests.md)
+- [Making the manual true](making-the-manual-true.md)
 - [Checks of changed tests](changed-tests.md)
 - [Starting the JVM](starting-the-jvm.md)
 - [Warming up a new node](warming-up.md)

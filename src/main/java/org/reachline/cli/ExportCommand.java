@@ -80,7 +80,7 @@ final class ExportCommand implements Callable<Integer> {
             required = true,
             paramLabel = "FILE",
             description =
-                    "Appears only when it is complete. It is gzipped if it ends in .gz; - is standard output. For parquet, a folder.")
+                    "Appears only when it is complete. It is gzipped if it ends in .gz; - is standard output. For parquet, a folder, which is complete once it has manifest.json.")
     private Path output;
 
     @Option(

@@ -12,8 +12,7 @@ final class HelpNotes {
 
             If two models would give a trace file the same name, the second gets a number, as in .2.json.
 
-            On a cluster, time without a leader does not count towards --time-limit. A job that waits for busy \
-            nodes ends late, and one for which no usable node is left ends without counterexamples.""";
+            A job for which no usable node is left ends soon after its --time-limit without counterexamples.""";
 
     static final String QUERY = """
 
@@ -21,7 +20,7 @@ final class HelpNotes {
             Graphs that are missing are computed, and kept for the next query. A formula with 'deadlock' or a \
             temporal operator may need a new search of the whole model, unless the check had --keep-graph.
 
-            --fail-fast is refused. A job keeps its own --set.""";
+            A job keeps its own --set.""";
 
     static final String EXPORT = """
 
@@ -35,7 +34,7 @@ final class HelpNotes {
             On a cluster, up to 256 idle threads help with parquet. A node helps one export at a time, and only \
             if the graph needs under half of its free disk.
 
-            --fail-fast is refused, and so are --json with -o -, and --part into a folder with another graph. \
+            --json with -o - is refused, and so is --part into a folder with another graph. \
             A job keeps its own --set.""";
 
     static final String CLUSTER_UP = """

@@ -32,7 +32,9 @@ public final class CheckFlags {
             description = "Give up on exploring a configuration past this many states. Default: 1e11.")
     private @Nullable Long maxStates;
 
-    @Option(names = "--fail-fast", description = "Stop each model at its first counterexample, without counts.")
+    @Option(
+            names = "--fail-fast",
+            description = "Stop each model at its first counterexample, without counts. Only for check and submit.")
     private boolean failFast;
 
     @Option(

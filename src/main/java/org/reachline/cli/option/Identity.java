@@ -51,7 +51,7 @@ public final class Identity {
             names = "--machine",
             paramLabel = "LABEL",
             description =
-                    "Nodes with the same label fail together, as those of one machine or one rack do. Default: the host name.")
+                    "Nodes with the same label fail together, as those of one machine or one rack do. Default: a member's label in the connection file, or else the host name.")
     private @Nullable String machine;
 
     /**

@@ -15,7 +15,7 @@ A model within all limits could fill a node's heap. The node then only collected
 | Count elements, and look at the real heap | Chosen. It refuses only what does not fit. |
 
 **The design.** Each loop that grows with a model calls `JobBudget.spend`, which polls. If a full collection leaves the old generation 95% full, the largest spender at work gets the `OutOfMemoryError` at its next poll.
-A job's driver, each run of a task, a timeline and an export's load each have a budget. `HeapNeed` stays as it was in 0.5.0, since it also stands for the engines' own tables.
+A job's driver, each run of a task, each thread of a search, a timeline and an export's load each have a budget. `HeapNeed` stays as it was in 0.5.0, since it also stands for the engines' own tables.
 
 Reading ends with its job, and has the time limit too. A comparison that passes the limit, or fills a local heap, is unsure, and the revision keeps its own verdicts.
 It still reads both models again: to hold them would double the heap of every waiting job.
@@ -24,6 +24,8 @@ It still reads both models again: to hold them would double the heap of every wa
 
 - The driver, the store and each method decoded the same task, and four copies filled 600 MB. They now share one, and its lists are compact.
 - The second key of a stored verdict ordered the task with all its invariants, though its allowance was reckoned without them.
+- Millions of equal comparisons took half of a node's heap. Equal ones are now one object.
+- The search's threads had no budget at first. A task of 25,000 configurations then kept the collector busy for 90 s, with 331 full collections. With the budget there are 25.
 - A local property's formulas were copied for each configuration; see [the `fair` lines](bugs/stress-fair-lines-end-nodes.md).
 
 **Tests.** `JobBudgetTest`, `BudgetedPhasesTest`, `LocalJobTest`, `ExtremePairsTest`, `KeptPlacesTest.allWhoDecodeATaskShareOneCopy`, `ClusterJobTest.anOverdueJobEndsThoughItsNodeIsTooBusyToReadItAgain`.

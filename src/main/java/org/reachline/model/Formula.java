@@ -2,6 +2,8 @@ package org.reachline.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,6 +83,13 @@ public sealed interface Formula {
     /** Compares two sums. A path alone is {@code path >= 1}. */
     @JsonTypeName("Comparison")
     record Comparison(Sum left, Relation relation, Sum right) implements Formula {
+        private static final Interner<Comparison> KNOWN = Interners.newWeakInterner();
+
+        /** Returns the one object for all equal ones. A model repeats a few of them for each configuration, property and reader. */
+        public Comparison shared() {
+            return KNOWN.intern(this);
+        }
+
         @Override
         public boolean holds(int[] marking) {
             return relation.holds(left.value(marking), right.value(marking));

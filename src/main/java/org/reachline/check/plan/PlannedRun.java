@@ -30,7 +30,6 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
-import org.reachline.platform.memory.JobBudget;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
 
@@ -52,7 +51,7 @@ final class PlannedRun implements TaskRun {
     private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final CheckOptions options;
-    private final JobBudget budget = new JobBudget();
+
     private final Function<List<Member>, Exploration> explorer;
     private final AtomicLong planningReports = new AtomicLong();
     private final UnreportedWork unreportedPlanning = new UnreportedWork(this::planningNanos);
@@ -201,7 +200,7 @@ final class PlannedRun implements TaskRun {
     /** Does some of the run's work, which is interrupted when the run is cancelled. */
     <T> T unlessCancelled(Supplier<T> work) {
         try {
-            return budget.call(() -> Interruption.call(() -> cancelled, work));
+            return Interruption.call(() -> cancelled, work);
         } catch (CancellationException interrupted) {
             throwIfCancelled();
             throw interrupted;

@@ -28,6 +28,7 @@ import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.part.PartStore;
@@ -159,8 +160,8 @@ public final class Planner implements AutoCloseable {
             run.planOnThisThread();
             try {
                 run.answer()
-                        .complete(run.unlessCancelled(
-                                () -> answerer.answerUnlessStored(task, decoded.get(), options, run)));
+                        .complete(run.unlessCancelled(() -> JobBudget.ofTask(task)
+                                .call(() -> answerer.answerUnlessStored(task, decoded.get(), options, run))));
             } catch (RuntimeException | Error failure) {
                 run.stopExploring();
                 run.answer().completeExceptionally(Failures.cause(failure));

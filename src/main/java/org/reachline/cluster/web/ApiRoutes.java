@@ -30,6 +30,7 @@ import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.transport.Credentials;
 
 /** Maps each request of the API to the job service. Thread-safe. */
@@ -153,7 +154,7 @@ final class ApiRoutes {
                     .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
             Model model;
             try {
-                model = ModelReader.read(sourcesOf(context));
+                model = new JobBudget().call(() -> ModelReader.read(sourcesOf(context)));
             } catch (ModelException refused) {
                 // An earlier release checked it.
                 UntoldStepsException untold = new UntoldStepsException(String.valueOf(refused.getMessage()));

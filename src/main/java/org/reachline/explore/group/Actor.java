@@ -114,7 +114,11 @@ public abstract class Actor {
             for (Runnable action; !ended && (action = mailbox.poll()) != null; ) {
                 action.run();
             }
-            return ended ? ENDED : advance();
+            if (ended) {
+                return ENDED;
+            }
+            Interruption.poll();
+            return advance();
         } catch (CancellationException interrupted) {
             SearchMessage ending = dismissal.get();
             if (ending == null) {

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.reachline.explore.GraphShelf;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.shard.StateSpaces;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.transport.Peer;
 
@@ -35,5 +36,5 @@ public interface SearchEnvironment {
     StateSpaces spaces();
 
     /** Drives an actor until it ends, and then runs {@code afterwards}. */
-    void spawn(String name, Actor actor, Runnable afterwards);
+    void spawn(String name, Actor actor, JobBudget budget, Runnable afterwards);
 }

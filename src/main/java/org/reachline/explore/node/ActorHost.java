@@ -23,6 +23,7 @@ import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.worker.SearchWorker;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -127,6 +128,7 @@ public final class ActorHost {
         environment.spawn(
                 number == SearchParty.COORDINATOR ? "coordinator" : "worker-" + number,
                 actor,
+                JobBudget.ofTask(attempt.session.plan().task()),
                 () -> ended(run, attempt, number));
     }
 

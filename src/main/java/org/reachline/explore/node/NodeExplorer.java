@@ -20,6 +20,7 @@ import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -190,12 +191,12 @@ public final class NodeExplorer implements AutoCloseable {
         }
 
         @Override
-        public void spawn(String name, Actor actor, Runnable afterwards) {
+        public void spawn(String name, Actor actor, JobBudget budget, Runnable afterwards) {
             Thread thread = Thread.ofPlatform()
                     .daemon()
                     .name("explore-" + name)
                     .stackSize(STACK_BYTES)
-                    .unstarted(() -> drive(actor, afterwards));
+                    .unstarted(() -> budget.run(() -> drive(actor, afterwards)));
             actor.wakeBy(() -> LockSupport.unpark(thread));
             actor.meterBy(() -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
             thread.start();

@@ -140,7 +140,7 @@ final class TaskReader {
             case TaskWriter.COMPARISON -> {
                 Formula.Relation relation = TaskWriter.RELATIONS.get(in.readInt());
                 List<Formula.Sum> sides = in.readList(() -> readSum(in));
-                yield new Formula.Comparison(sides.getFirst(), relation, sides.getLast());
+                yield new Formula.Comparison(sides.getFirst(), relation, sides.getLast()).shared();
             }
             default -> throw new IllegalArgumentException("a formula of the unknown kind " + kind);
         };

@@ -16,6 +16,8 @@ public final class JobBudget {
     /** A job that has made fewer elements holds a few megabytes, and has not filled any heap. */
     static final long LEAST_BLAMED = 100_000;
 
+    private static final int TASK_BYTES_PER_ELEMENT = 2;
+
     private static final ScopedValue<JobBudget> CURRENT = ScopedValue.newInstance();
     private static final Multiset<JobBudget> AT_WORK = ConcurrentHashMultiset.create();
 
@@ -28,6 +30,13 @@ public final class JobBudget {
 
     public JobBudget(BooleanSupplier heapIsFull) {
         this.heapIsFull = heapIsFull;
+    }
+
+    /** Returns a budget for work on a task. It starts with the task's elements, since whoever decodes that does so for all. */
+    public static JobBudget ofTask(byte[] task) {
+        JobBudget budget = new JobBudget();
+        budget.spent.set(task.length / TASK_BYTES_PER_ELEMENT);
+        return budget;
     }
 
     /** Charges the job that this thread works for, if any, and {@link Interruption#poll polls}. */

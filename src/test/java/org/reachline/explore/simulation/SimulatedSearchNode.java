@@ -13,6 +13,7 @@ import org.reachline.explore.message.Envelope;
 import org.reachline.explore.node.ActorHost;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.explore.worker.SearchWorker;
+import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -166,7 +167,7 @@ final class SimulatedSearchNode implements SearchEnvironment {
     }
 
     @Override
-    public void spawn(String name, Actor actor, Runnable afterwards) {
+    public void spawn(String name, Actor actor, JobBudget budget, Runnable afterwards) {
         Driver driver = new Driver(actor, afterwards);
         actor.wakeBy(() -> driver.stepAfter(0));
         actor.meterBy(

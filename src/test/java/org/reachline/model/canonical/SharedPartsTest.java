@@ -1,4 +1,7 @@
 package org.reachline.model.canonical;
+import com.google.common.collect.Sets;
+import org.reachline.model.Formula;
+import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.testing.ExtremeModels.repeat;
@@ -66,7 +69,18 @@ class SharedPartsTest {
                 .doesNotHaveDuplicates();
     }
 
-    private static String fair(int lines, int properties) {
+    @Test
+void equalComparisonsAreOneObject() {
+String text = "module M { place a = 1 } configuration C { instance m : M  invariant i : m.a > 7 or m.a > 7 }";
+Set<Formula.Comparison> objects = Sets.newIdentityHashSet();
+for (Task task : List.of(task(text), CanonicalTask.decode(bytes(text)))) {
+task.model().configurations().getFirst().invariants().getFirst().formula().comparisons().forEach(objects::add);
+}
+
+assertThat(objects).hasSize(1);
+}
+
+private static String fair(int lines, int properties) {
         return "module M { place a = 1  %s } configuration C { instance m0 : M } %s"
                 .formatted(
                         repeat(lines, "transition t# : a[#, inf] -> a  fair t#"),

@@ -36,10 +36,14 @@ record Formulas(InstanceScope scope, BiFunction<InstanceScope, Name, Formula> ou
             case Expression.Marked(Reference path) ->
                 output.apply(path)
                         .orElseGet(() -> new Formula.Comparison(
-                                sum.apply(List.of(path)), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1)));
+                                        sum.apply(List.of(path)),
+                                        Formula.Relation.AT_LEAST,
+                                        new Formula.Sum(List.of(), 1))
+                                .shared());
             case Expression.Comparison comparison ->
                 new Formula.Comparison(
-                        sum.apply(comparison.left()), comparison.relation(), sum.apply(comparison.right()));
+                                sum.apply(comparison.left()), comparison.relation(), sum.apply(comparison.right()))
+                        .shared();
         };
     }
 

@@ -23,7 +23,7 @@ It still reads both models again: to hold them would double the heap of every wa
 **What the pairs showed.** Sixteen ways of being large were crossed, at 100 and at 300 each.
 
 - The driver, the store and each method decoded the same task, and four copies filled 600 MB. They now share one, and its lists are compact.
-- The second key of a stored verdict ordered the task with all its invariants, though its allowance was reckoned without them.
+- The second key of a stored verdict ordered the task with all its invariants, though its allowance was reckoned without them. The allowance also went by the task's bytes, and so gave 1,000 equal places 4,000 of the longest searches. It now counts steps too.
 - Millions of equal comparisons took half of a node's heap. Equal ones are now one object.
 - The search's threads had no budget at first. A task of 25,000 configurations then kept the collector busy for 90 s, with 331 full collections. With the budget there are 25.
 - A local property's formulas were copied for each configuration; see [the `fair` lines](bugs/stress-fair-lines-end-nodes.md).

@@ -3,6 +3,7 @@ package org.reachline.cli;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,8 +81,8 @@ class ExtremePairsTest {
         Stream<Object> means = Stream.of("--data", "data", "--threads", 2, "--memory", "256m");
         CommandRun run = CommandRun.launch(
                 folder,
-                Main.launcher(),
-                Stream.concat(Stream.of(arguments), means).toArray());
+                Streams.concat(Stream.of(Main.launcher()), Stream.of(arguments), means)
+                        .toArray());
         assertThat(run.out() + run.err()).doesNotContainIgnoringCase("internal error", "heap space");
         return run;
     }

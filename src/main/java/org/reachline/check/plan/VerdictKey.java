@@ -26,6 +26,9 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
     /** Ordering a symmetric task takes time in about the square of its bytes. This allows 16 times for 16 KiB. */
     private static final long REORDERING_WORK = 1L << 32;
 
+    /** Very many equal parts can have few bytes. This allows about 25 of the longest searches for an order. */
+    private static final long REORDERING_STEPS = 1L << 27;
+
     /** A larger task takes too long to be ordered anew for any claim. */
     private static final int MOST_REORDERED_BYTES = 16 << 10;
 
@@ -46,7 +49,9 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
     static long mostReordered(TaskDynamics dynamics) {
         long bytes = (long) dynamics.bytes().length + dynamics.exits().get().length;
         return dynamics.canonical().isSymmetric() && bytes <= MOST_REORDERED_BYTES
-                ? REORDERING_WORK / bytes / bytes
+                ? Math.min(
+                        REORDERING_WORK / bytes / bytes,
+                        REORDERING_STEPS / dynamics.canonical().orderingSteps())
                 : 0;
     }
 

@@ -82,7 +82,13 @@ public final class CanonicalTask {
                 .toArray());
         return new CanonicalTask(
                 task,
-                new TaskOrder(plain.configurations(), plain.switches(), sorted, plain.nets(), plain.symmetric()),
+                new TaskOrder(
+                        plain.configurations(),
+                        plain.switches(),
+                        sorted,
+                        plain.nets(),
+                        plain.symmetric(),
+                        plain.steps()),
                 claims);
     }
 
@@ -105,6 +111,11 @@ public final class CanonicalTask {
     /** Whether it has interchangeable parts, so that the order of the original has chosen among several numberings. */
     public boolean isSymmetric() {
         return order.symmetric();
+    }
+
+    /** Returns about how many vertices and edges were looked at to find its order. */
+    public long orderingSteps() {
+        return order.steps();
     }
 
     /** Returns a claim about the original task in this order, so that equal bytes mean the same claim. */

@@ -16,6 +16,7 @@ public final class LabelledGraph {
     private long[] labels;
     private int edgeCount;
     private boolean symmetric;
+    private long steps;
 
     public LabelledGraph() {
         this(0);
@@ -58,6 +59,7 @@ public final class LabelledGraph {
         LabellingSearch search = new LabellingSearch(adjacency);
         int[] ranks = search.ranks(Arrays.copyOf(colours, vertexCount));
         symmetric = search.hasFoundSymmetry();
+        steps = search.steps();
         return ranks;
     }
 
@@ -79,6 +81,11 @@ public final class LabelledGraph {
                 .putInt(to)
                 .putLong(label)
                 .hash();
+    }
+
+    /** Returns the work that the {@link #canonicalRanks} took. */
+    long steps() {
+        return steps;
     }
 
     /** Whether other ranks than the {@link #canonicalRanks} were seen to give the same graph. */

@@ -47,6 +47,10 @@ final class LabellingSearch {
         return Orders.positions(requireNonNull(best).order());
     }
 
+    long steps() {
+        return steps + refiner.steps();
+    }
+
     boolean hasFoundSymmetry() {
         return symmetric;
     }
@@ -108,6 +112,6 @@ final class LabellingSearch {
     }
 
     private boolean exhausted() {
-        return steps + refiner.steps() > MAX_STEPS;
+        return steps() > MAX_STEPS;
     }
 }

@@ -39,7 +39,8 @@ final class TaskGraph {
                 Permutation.byRank(switches, ranks),
                 Permutation.byRank(claims, ranks),
                 nets.stream().map(net -> net.order(ranks)).toList(),
-                graph.isSymmetric());
+                graph.isSymmetric(),
+                graph.steps());
     }
 
     private int addSwitch(Switch change, KeptPlaceGraph kept) {

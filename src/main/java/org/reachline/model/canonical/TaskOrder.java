@@ -5,7 +5,12 @@ import org.reachline.model.Instance;
 
 /** The canonical order of everything in a task. {@code nets} is indexed like the original configurations. */
 record TaskOrder(
-        Permutation configurations, Permutation switches, Permutation claims, List<NetOrder> nets, boolean symmetric) {
+        Permutation configurations,
+        Permutation switches,
+        Permutation claims,
+        List<NetOrder> nets,
+        boolean symmetric,
+        long steps) {
     /**
      * The order within one configuration. Its places and transitions follow their instances.
      *

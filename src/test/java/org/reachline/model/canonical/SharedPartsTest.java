@@ -1,14 +1,14 @@
 package org.reachline.model.canonical;
-import com.google.common.collect.Sets;
-import org.reachline.model.Formula;
-import java.util.Set;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.testing.ExtremeModels.repeat;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.reachline.model.Formula;
 import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -70,17 +70,24 @@ class SharedPartsTest {
     }
 
     @Test
-void equalComparisonsAreOneObject() {
-String text = "module M { place a = 1 } configuration C { instance m : M  invariant i : m.a > 7 or m.a > 7 }";
-Set<Formula.Comparison> objects = Sets.newIdentityHashSet();
-for (Task task : List.of(task(text), CanonicalTask.decode(bytes(text)))) {
-task.model().configurations().getFirst().invariants().getFirst().formula().comparisons().forEach(objects::add);
-}
+    void equalComparisonsAreOneObject() {
+        String text = "module M { place a = 1 } configuration C { instance m : M  invariant i : m.a > 7 or m.a > 7 }";
+        Set<Formula.Comparison> objects = Sets.newIdentityHashSet();
+        for (Task task : List.of(task(text), CanonicalTask.decode(bytes(text)))) {
+            task.model()
+                    .configurations()
+                    .getFirst()
+                    .invariants()
+                    .getFirst()
+                    .formula()
+                    .comparisons()
+                    .forEach(objects::add);
+        }
 
-assertThat(objects).hasSize(1);
-}
+        assertThat(objects).hasSize(1);
+    }
 
-private static String fair(int lines, int properties) {
+    private static String fair(int lines, int properties) {
         return "module M { place a = 1  %s } configuration C { instance m0 : M } %s"
                 .formatted(
                         repeat(lines, "transition t# : a[#, inf] -> a  fair t#"),

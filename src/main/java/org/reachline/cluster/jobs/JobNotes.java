@@ -22,9 +22,10 @@ import org.reachline.platform.store.Release;
 public final class JobNotes {
     private static final String PREFIX = "notes/";
     private static final String BEGUN = "begun";
+    private static final String LAST_RESORT = "last-resort";
 
     /**
-     * One note, which is filed under {@link #BEGUN} or the name of a run.
+     * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT} or the name of a run.
      *
      * @param release only the build that wrote an answer uses it
      * @param answer an {@link LeaderOrder.Reply}, or null while the job waits for the run
@@ -56,6 +57,13 @@ public final class JobNotes {
     public long spentMillis(String job, long ageMillis) {
         Note begun = notes.get(job, BEGUN);
         return begun == null ? 0 : Math.max(0, ageMillis - begun.begunAtAgeMillis());
+    }
+
+    /** Notes that a job which may be what ends its nodes can now run on the leader. Tells whether that is news. */
+    public boolean spendLastResort(String job) {
+        boolean unspent = !notes.contains(job, LAST_RESORT);
+        putIfAbsent(job, LAST_RESORT, 0);
+        return unspent;
     }
 
     /** Notes that a job waits for a run that has checkpoints. */

@@ -97,6 +97,10 @@ public final class Leader {
         changed |= sessions.receive(reports, sender);
     }
 
+    public void receive(Packet.LeaderBrokeDown lastWords) {
+        scheduler.hear(lastWords);
+    }
+
     public void receive(Packet.Farewell farewell) {
         sessions.receive(farewell);
     }

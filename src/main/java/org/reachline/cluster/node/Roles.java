@@ -27,6 +27,9 @@ final class Roles implements EventLoop.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
     private static final int NODES_PER_MILLI_OF_REST = 128;
 
+    /** A lead that begins this soon after a leader broke down follows that one's. */
+    private static final long SUCCESSION_MILLIS = 60_000;
+
     /** The present term of leadership. */
     record Term(Catalog.Lead lead, Leader leader, PrometheusMeterRegistry meters) {}
 
@@ -43,6 +46,8 @@ final class Roles implements EventLoop.Handler {
     private final ElectionPause pause;
     private Optional<Opening> opening = Optional.empty();
     private Optional<Term> term = Optional.empty();
+    private Optional<Packet.LeaderBrokeDown> lastWords = Optional.empty();
+    private long lastWordsUntilMillis;
 
     Roles(
             Peer self,
@@ -84,6 +89,10 @@ final class Roles implements EventLoop.Handler {
                 asLeader(() -> term.ifPresent(held -> held.leader().receive(reports, sender)));
             case Packet.Farewell farewell ->
                 term.ifPresent(held -> held.leader().receive(farewell));
+            case Packet.LeaderBrokeDown words -> {
+                lastWords = Optional.of(words);
+                lastWordsUntilMillis = environment.nowMillis() + SUCCESSION_MILLIS;
+            }
             case Packet.Referral referral -> worker.receive(referral);
             case Packet.NameTaken refusal -> worker.receive(refusal);
             case Packet.OtherRelease refusal -> worker.receive(refusal);
@@ -159,11 +168,10 @@ final class Roles implements EventLoop.Handler {
         LOG.info("Leading in term {}", lead.term());
         standbys.tellAll(new Packet.Referral(self));
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        return new Term(
-                lead,
-                new Leader(
-                        self, worker.release(), lead, catalog::members, environment, ledgers, leftovers::known, meters),
-                meters);
+        Leader leader = new Leader(
+                        self, worker.release(), lead, catalog::members, environment, ledgers, leftovers::known, meters);
+        lastWords.filter(_ -> environment.nowMillis() < lastWordsUntilMillis).ifPresent(leader::receive);
+        return new Term(lead, leader, meters);
     }
 
     private void refer(Packet.Seek seek, Sender sender) {

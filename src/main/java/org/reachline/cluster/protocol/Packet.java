@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import org.reachline.platform.transport.Peer;
 
@@ -21,7 +22,11 @@ public sealed interface Packet {
     record Referral(Peer leader) implements Packet {}
 
     /** The leader offers a session in place of one that it does not hold. Later offers have greater numbers. */
-    record Offer(Peer leader, long replaces, long session) implements Packet {}
+    record Offer(Peer leader, long replaces, long session) implements Packet {
+        public boolean toNewProcess() {
+            return replaces < 0;
+        }
+    }
 
     /** The leader offers none, since a node at another address is in session under the same name. */
     record NameTaken(Peer holder) implements Packet {}
@@ -31,6 +36,9 @@ public sealed interface Packet {
 
     /** From a worker to the leader. With no reports it is a heartbeat. */
     record Reports(SessionFrame<Report> frame, Vitals vitals) implements Packet {}
+
+    /** The leader's own process has broken down, with these jobs' drivers and these tasks. It tells the members that may succeed it. */
+    record LeaderBrokeDown(Peer node, List<String> work) implements Packet {}
 
     /** A worker's process is about to end. It was told to, unless it has {@code failed}. */
     record Farewell(long session, boolean failed) implements Packet {}

@@ -21,6 +21,9 @@ public sealed interface Report extends SessionMessage {
     /** Who the worker is, and what it offers. The retention is 0 if it was given none. */
     record Hello(Peer peer, int threads, long memoryBytes, String release, long retentionMillis) implements Report {}
 
+    /** This is its process's first session, so it holds nothing that an earlier leader gave its node. */
+    record StartedAnew() implements Report {}
+
     /** It was given this job in an earlier session. */
     record Driving(DriverId driver) implements Report {}
 

@@ -168,6 +168,7 @@ final class Attempt {
     void inheritLeavers(Fleet fleet) {
         if (!run.composes()) {
             visited.addAll(fleet.all());
+            fleet.all().stream().filter(host -> host.startedAnew).forEach(this::loseLeaver);
             fleet.missingNodes().forEach(node -> coordinator.send(new LeaderOrder.LeaverLost(number, node)));
         }
     }

@@ -9,9 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.policy.Entitlement;
@@ -228,15 +226,6 @@ final class Attempts {
     /** Tells whether a node has, or has just had, a part in a run under which another was lost before. */
     boolean ranSuspectsOn(WorkerHost host) {
         return runs.all().stream().anyMatch(run -> run.suspicion.any() && run.formerHosts.contains(host));
-    }
-
-    /** Returns the jobs that pay for what runs on a node, or has just broken there. */
-    Set<ScheduledJob> payersOn(WorkerHost host) {
-        return runs.all().stream()
-                .filter(run -> (run.attempt != null && host.attempts.containsKey(run.attempt))
-                        || run.brokeOn(host, environment.nowMillis()))
-                .map(run -> run.task.payer())
-                .collect(Collectors.toSet());
     }
 
     /** Restarts, on the other nodes, all that ran on a node that is gone. */

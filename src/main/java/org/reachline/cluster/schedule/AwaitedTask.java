@@ -50,6 +50,10 @@ final class AwaitedTask {
     /** Whether any of its runs has had an attempt. */
     boolean begun;
 
+    /** The breakdown of the last leader, if it had a part in that. */
+    @Nullable
+    NodeLoss inheritedLoss;
+
     /** By their lanes. Each dispatch goes through those of every task, so they are in the list that takes the fewest reads. */
     private List<Run> runs = List.of();
 
@@ -84,6 +88,9 @@ final class AwaitedTask {
         Run run = find(lane);
         if (run == null) {
             run = new Run(this, lane, nowMillis);
+            if (inheritedLoss != null) {
+                run.suspicion.blame(inheritedLoss, 0, true);
+            }
             runs = List.copyOf(Stream.concat(runs.stream(), Stream.of(run))
                     .sorted(Comparator.comparingInt(one -> one.lane))
                     .toList());

@@ -10,21 +10,29 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The nodes that were lost under one piece of work, a run or a job's driver, since it last made progress. They may have
  * crashed, or the work may have ended them. So work under suspicion is first kept from the catalog's majority, then
- * made to pause, and given up only if its nodes keep breaking down, and no others do.
+ * made to pause, and given up only if its nodes keep ending, and no others do.
  *
- * <p>Only nodes that are known to have broken down can end it, or make it wait without a limit. Any pattern of other losses can come
- * from ordinary faults.
+ * <p>Only nodes that are known to have broken down make it wait without a limit. Other losses end it only once a {@link LossTrail}
+ * rules out chance, and a try on other nodes rules out bad ones.
  */
 final class CrashAttribution {
-    static final int MOST_BREAKDOWNS = 30;
+    static final int MOST_ENDED_NODES = 30;
 
     private static final int LOSSES_TO_SUSPECT = 2;
     private static final int LOSSES_TO_PAUSE = 3;
     private static final int LOSSES_TO_TRY_OTHERS = 3;
+
+    /** So many origins are not all bad. */
+    private static final int ORIGINS_BEYOND_DOUBT = MOST_ENDED_NODES / LOSSES_TO_TRY_OTHERS;
+
+    /** After so many losses of other nodes, a try on a member is worth an outage of the catalog. */
+    private static final int LOSSES_TO_RISK_THE_CATALOG = 12;
+
     private static final long FIRST_PAUSE_MILLIS = 1_000;
 
     /** The pause doubles up to this, and stays so until the losses are so many that the work has most likely caused them. */
@@ -56,11 +64,22 @@ final class CrashAttribution {
     /** The origins that are more likely at fault than the work, and when it does without them. */
     private final Map<String, Shunning> shunned = new HashMap<>();
 
+    private final LossTrail trail = new LossTrail();
+
+    private LastResort lastResort = LastResort.UNASKED;
     private long shunsAnyUntilMillis = Long.MIN_VALUE;
     private long lostAtMillis;
     private long oldestLostMillis;
     private boolean lostAlone;
     private boolean anyTriedInVain;
+
+    /** A try on a member that the catalog cannot spare even when all are up. */
+    enum LastResort {
+        UNASKED,
+        ALLOWED,
+        /** An earlier leader allowed it, and is gone. */
+        SPENT
+    }
 
     private record Shunning(long sinceMillis, long untilMillis) {}
 
@@ -73,6 +92,7 @@ final class CrashAttribution {
             }
         } else if (loss.failed() || losses.isEmpty() || !oneEvent(losses.getLast(), loss)) {
             losses.add(loss);
+            trail.add(loss, ageMillis);
             setbacksByOrigin.put(loss.origin(), loss);
             anyTriedInVain |= setbacksByOrigin.get(loss.origin()).size() >= LOSSES_TO_TRY_OTHERS;
             lostAlone = alone;
@@ -83,8 +103,9 @@ final class CrashAttribution {
         }
     }
 
-    /** Notes the loss of any node, whatever it ran. */
+    /** Notes the loss of any node, whatever it ran, once that has been blamed. */
     void witness(NodeLoss loss) {
+        trail.witness(loss);
         if (shuns(loss.origin(), loss.atMillis())) {
             shun(loss);
         }
@@ -114,8 +135,22 @@ final class CrashAttribution {
 
     /** Notes that the work has run for so long on its present nodes. */
     void survived(long ageMillis) {
-        if (ageMillis > 2 * oldestLostMillis + OUTLIVING_MILLIS) {
+        if (outlives(ageMillis, oldestLostMillis)) {
             progressed();
+        }
+    }
+
+    static boolean outlives(long millis, long oldestLostMillis) {
+        return millis > 2 * oldestLostMillis + OUTLIVING_MILLIS;
+    }
+
+    /** Asks for its last resort, once nothing else is left to tell it from bad nodes. */
+    void seekLastResort(Fleet fleet, Supplier<LastResort> asking) {
+        if (setbacksByOrigin.size() >= LOSSES_TO_RISK_THE_CATALOG
+                && !endedANode()
+                && fleet.allMembersUp()
+                && !fleet.catalogOutlivesALoss()) {
+            lastResort = asking.get();
         }
     }
 
@@ -135,14 +170,23 @@ final class CrashAttribution {
         return nowMillis < shunsAnyUntilMillis || anyTriedInVain || confined();
     }
 
-    /** Whether two nodes have broken down under it, or one that worked for no other job. It then risks no majority. */
-    boolean convicted() {
-        List<NodeLoss> failures = losses.stream().filter(NodeLoss::failed).toList();
-        return failures.size() >= LOSSES_TO_SUSPECT || failures.stream().anyMatch(NodeLoss::oneJob);
+    /**
+     * Whether a node has broken down under it. It then risks no majority, even if other work was there too: to let all of that go on
+     * would let the guilty part stop the whole cluster.
+     */
+    boolean endedANode() {
+        return losses.stream().anyMatch(NodeLoss::failed);
     }
 
     boolean exhausted() {
-        return losses.stream().filter(NodeLoss::failed).count() >= MOST_BREAKDOWNS;
+        return losses.stream().filter(NodeLoss::failed).count() >= MOST_ENDED_NODES
+                || (losses.size() >= MOST_ENDED_NODES && confined() && triedElsewhere() && trail.followsTheWork());
+    }
+
+    private boolean triedElsewhere() {
+        return lastResort == LastResort.SPENT
+                || setbacksByOrigin.keySet().size() >= ORIGINS_BEYOND_DOUBT
+                || setbacksByOrigin.values().stream().anyMatch(NodeLoss::member);
     }
 
     /** Returns the nodes on which the work may start now. With none, it waits. */
@@ -179,7 +223,7 @@ final class CrashAttribution {
 
     /**
      * Leaves out the nodes that keep being lost, if the others are enough: only a try elsewhere tells them from work that ends its nodes.
-     * For confined work a member stands in once, while the catalog can spare it. The leader never does, since what is known of the work would be lost with it.
+     * For confined work a member stands in once, while the catalog can spare it. The leader does so only as the last resort, since what is known of the work would be lost with it.
      */
     private List<WorkerHost> notTriedInVain(List<WorkerHost> hosts, int cores, Fleet fleet) {
         if (hosts.stream().allMatch(host -> lossesOf(host, fleet) < LOSSES_TO_TRY_OTHERS)) {
@@ -188,10 +232,16 @@ final class CrashAttribution {
         boolean confined = confined();
         List<WorkerHost> others = hosts.stream()
                 .filter(host -> (host.catalogMember && confined)
-                        ? (lossesOf(host, fleet) == 0 && !fleet.leads(host) && fleet.catalogOutlivesALoss())
+                        ? (lossesOf(host, fleet) == 0 && mayStandIn(host, fleet))
                         : lossesOf(host, fleet) < LOSSES_TO_TRY_OTHERS)
                 .toList();
         return WorkerHost.coresOf(others) < cores ? hosts : others;
+    }
+
+    private boolean mayStandIn(WorkerHost member, Fleet fleet) {
+        return fleet.catalogOutlivesALoss()
+                ? !fleet.leads(member)
+                : (lastResort == LastResort.ALLOWED && fleet.allMembersUp());
     }
 
     /** Counts the losses of a node's origin, but not those that it has outlived. */
@@ -251,15 +301,11 @@ final class CrashAttribution {
         return shunning != null && nowMillis < shunning.untilMillis() && host.joinedMillis >= shunning.sinceMillis();
     }
 
-    private boolean endedANode() {
-        return losses.stream().anyMatch(NodeLoss::failed);
-    }
-
     /** The lost nodes are first given time to return. */
     private boolean mayRiskAMember(Fleet fleet, long nowMillis) {
         boolean waited = nowMillis - lostAtMillis >= RESTART_MILLIS;
         return fleet.catalogOutlivesALoss()
-                || (fleet.allMembersUp() ? waited || !fleet.awaitsNodes(nowMillis) : waited && !convicted());
+                || (fleet.allMembersUp() ? waited || !fleet.awaitsNodes(nowMillis) : waited && !endedANode());
     }
 
     private long pauseMillis() {

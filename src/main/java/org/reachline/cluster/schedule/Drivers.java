@@ -188,7 +188,7 @@ final class Drivers {
                 return;
             } else if (host == null) {
                 passedOver.add(job);
-                if (job.suspicion.convicted()) {
+                if (job.suspicion.endedANode()) {
                     // It may never be read to its end.
                     begin(job);
                 }
@@ -323,7 +323,7 @@ final class Drivers {
                 ledger.abandon(
                         job.entry,
                         Status.FAILED,
-                        "gave up after " + CrashAttribution.MOST_BREAKDOWNS
+                        "gave up after " + CrashAttribution.MOST_ENDED_NODES
                                 + " nodes broke down while they ran this job");
             } else if (job.suspicion.confined()) {
                 LOG.warn("Job {} may be what ends its nodes, and is kept from the catalog's members", job.id());

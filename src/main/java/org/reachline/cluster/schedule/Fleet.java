@@ -131,7 +131,7 @@ final class Fleet {
         return originOf(host.peer());
     }
 
-    private String originOf(Peer peer) {
+    String originOf(Peer peer) {
         return peer.machine().equals(leader.machine()) ? "node " + peer.name() : "machine " + peer.machine();
     }
 

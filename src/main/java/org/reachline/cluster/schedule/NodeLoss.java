@@ -4,9 +4,9 @@ package org.reachline.cluster.schedule;
  * What is known of the loss of a node.
  *
  * @param origin what may be at fault in place of its work: its machine, or only the node if the leader runs there too
- * @param oneJob whether all its work was for one job
+ * @param member whether it is one of the catalog
  */
-record NodeLoss(String node, String origin, Cause cause, boolean oneJob, long atMillis) {
+record NodeLoss(String node, String origin, Cause cause, boolean member, long joinedMillis, long atMillis) {
     enum Cause {
         /** Its process was told to end. */
         STOPPED,

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashMap;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,6 +28,7 @@ final class Runs {
     private final KeptReplies replies;
     private final Map<String, AwaitedTask> byName = new LinkedHashMap<>();
     private final Set<AwaitedTask> awake = new LinkedHashSet<>();
+    private final Map<String, NodeLoss> inheritedLosses = new HashMap<>();
 
     Runs(CheckpointLedger checkpoints, JobNotes notes, KeptReplies replies) {
         this.notes = notes;
@@ -80,10 +82,16 @@ final class Runs {
         return those(tasks(), Run::isDue);
     }
 
+    /** Notes a loss under a task of an earlier lead. */
+    void blameOnceAwaited(String task, NodeLoss loss) {
+        inheritedLosses.put(task, loss);
+    }
+
     /** Makes a job wait for a task, which may be new. */
     AwaitedTask await(ScheduledJob job, TaskSpec spec, long nowMillis) {
         AwaitedTask task = byName.computeIfAbsent(spec.run(), _ -> {
             AwaitedTask created = new AwaitedTask(spec, nowMillis);
+            created.inheritedLoss = inheritedLosses.remove(spec.run());
             Run first = created.run(RunRole.forcedBy(spec.options()).lane(), nowMillis);
             checkpoints.newest(spec.run()).ifPresent(mark -> first.inherit(mark, nowMillis));
             awake.add(created);

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -62,6 +64,7 @@ final class ScheduledJob {
 
     private long askedAtMillis;
     private long driverNumber;
+    private CrashAttribution.LastResort lastResort = CrashAttribution.LastResort.UNASKED;
 
     /** By the run, since jobs that share one may name its claims differently. */
     private final Map<String, List<String>> claimNames = new HashMap<>();
@@ -93,6 +96,20 @@ final class ScheduledJob {
         drivenAtMillis = nowMillis;
         activeAtMillis = nowMillis;
         asked.clear();
+    }
+
+    /** One leader lets a job's driver and runs risk the catalog, and no later one, which might else be ended in its turn. */
+    void seekLastResort(Fleet fleet, JobNotes notes) {
+        Supplier<CrashAttribution.LastResort> asking = () -> {
+            if (lastResort == CrashAttribution.LastResort.UNASKED) {
+                lastResort = notes.spendLastResort(id())
+                        ? CrashAttribution.LastResort.ALLOWED
+                        : CrashAttribution.LastResort.SPENT;
+            }
+            return lastResort;
+        };
+        suspicion.seekLastResort(fleet, asking);
+        awaited.forEach(task -> task.runs().forEach(run -> run.suspicion.seekLastResort(fleet, asking)));
     }
 
     void noteAsk(String run, long nowMillis) {

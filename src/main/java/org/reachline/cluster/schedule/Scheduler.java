@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -127,9 +126,10 @@ public final class Scheduler {
         if (!loss.stopped() && !host.hasSuspects() && !attempts.ranSuspectsOn(host)) {
             suspicions().forEach(suspicion -> suspicion.excuse(loss));
         }
-        suspicions().forEach(suspicion -> suspicion.witness(loss));
         drivers.lose(host, loss);
         attempts.lose(host, loss);
+        suspicions().forEach(suspicion -> suspicion.witness(loss));
+        drivers.all().forEach(job -> job.seekLastResort(fleet, lead.notes()));
     }
 
     /** Notes why a worker in session is about to leave, and tells whether that is news. */
@@ -138,6 +138,16 @@ public final class Scheduler {
         boolean news = !host.farewell.equals(Optional.of(farewell));
         host.farewell = Optional.of(farewell);
         return news;
+    }
+
+    /** Holds the last leader's breakdown against the work that its node had. Call it before any worker joins. */
+    public void hear(Packet.LeaderBrokeDown lastWords) {
+        Peer node = lastWords.node();
+        NodeLoss loss = new NodeLoss(node.name(), fleet.originOf(node), NodeLoss.Cause.FAILED, true, now(), now());
+        fleet.setCatalog(lead.catalogMembers().get());
+        for (String name : lastWords.work()) {
+            drivers.find(name).ifPresentOrElse(job -> job.suspicion.blame(loss, 0, true), () -> runs.blameOnceAwaited(name, loss));
+        }
     }
 
     /** Takes a frame's worth of news from a worker in session. */
@@ -277,8 +287,13 @@ public final class Scheduler {
     }
 
     private NodeLoss lossOf(WorkerHost host) {
-        boolean oneJob = Sets.union(host.driven, attempts.payersOn(host)).size() == 1;
-        return new NodeLoss(host.peer().name(), fleet.originOf(host), host.causeOfLoss(), oneJob, now());
+        return new NodeLoss(
+                host.peer().name(),
+                fleet.originOf(host),
+                host.causeOfLoss(),
+                host.catalogMember,
+                host.joinedMillis,
+                now());
     }
 
     private Stream<CrashAttribution> suspicions() {
@@ -314,6 +329,7 @@ public final class Scheduler {
     private void handle(WorkerHost host, Report report) {
         switch (report) {
             case Report.Hello _ -> {}
+            case Report.StartedAnew _ -> host.startedAnew = true;
             case Report.Driving(DriverId id) when takingOver -> drivers.adopt(host, id);
             case Report.Driving(DriverId id) -> host.send(new LeaderOrder.DropJob(id));
             case Report.OfJob ofJob ->

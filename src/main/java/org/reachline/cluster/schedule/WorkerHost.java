@@ -49,6 +49,9 @@ final class WorkerHost {
 
     boolean catalogMember;
 
+    /** Whether this is the first session of its process. */
+    boolean startedAnew;
+
     /** Its speed, where that of the median node is 1. */
     double relativeSpeed = 1;
 

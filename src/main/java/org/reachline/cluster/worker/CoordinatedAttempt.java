@@ -62,6 +62,10 @@ final class CoordinatedAttempt {
         }
     }
 
+    String task() {
+        return spec.task().run();
+    }
+
     Progress progress() {
         return coordinator.map(Engine.Coordinator::progress).orElse(Progress.NONE);
     }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import java.util.stream.Stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,8 +130,10 @@ public final class HeldWork {
                 : Heartbeats.BRISK.workerMillis();
     }
 
-    boolean isEmpty() {
-        return jobs.isEmpty() && attempts.isEmpty();
+    /** Returns those of its jobs, and of its attempts' tasks. */
+    List<String> names() {
+        return Stream.concat(jobs.keySet().stream(), attempts.values().stream().map(CoordinatedAttempt::task))
+                .toList();
     }
 
     /** Says it all again, in a new session. That one's leader appoints its own keepers. */

@@ -28,7 +28,7 @@ final class MemberLinks {
     private final ClusterEnvironment environment;
     private final List<Peer> firstMembers;
     private final Set<Peer> followed = new HashSet<>();
-    private List<Peer> members;
+    private volatile List<Peer> members;
     private int turn;
     private int seeks;
     private long seekAtMillis = Long.MIN_VALUE;
@@ -55,6 +55,11 @@ final class MemberLinks {
 
     void add(List<Peer> more) {
         members = Stream.concat(members.stream(), more.stream()).distinct().toList();
+    }
+
+    /** Any thread may ask. */
+    List<Peer> known() {
+        return members;
     }
 
     void refer(Peer leader) {

@@ -29,7 +29,7 @@ public final class NodeWorker {
     private final Uplink uplink;
     private final HeldWork work;
     private long holdingAtMillis = Long.MIN_VALUE;
-    private volatile boolean holdsWork;
+    private volatile List<String> namesOfWork = List.of();
     private volatile boolean hearsLeader;
 
     /** The seed differs at each start of the node. */
@@ -60,7 +60,7 @@ public final class NodeWorker {
 
     /** Whether the node neither drives, coordinates nor explores anything. Any thread may ask. */
     public boolean idle() {
-        return !holdsWork && !engine.explores() && engine.usedMemoryBytes() == 0;
+        return namesOfWork.isEmpty() && !engine.explores() && engine.usedMemoryBytes() == 0;
     }
 
     /** Any thread may ask. */
@@ -68,10 +68,17 @@ public final class NodeWorker {
         return hearsLeader;
     }
 
-    /** Has the leader told, if there ever was one, why this process ends. Any thread may call it. */
+    /** Has the leader or its successor told, if there ever was one, why this process ends. Any thread may call it. */
     public void sayFarewell(boolean failed, BiConsumer<Peer, Packet> post) {
-        uplink.latestOffer()
-                .ifPresent(offer -> post.accept(offer.leader(), new Packet.Farewell(offer.session(), failed)));
+        uplink.latestOffer().ifPresent(offer -> {
+            if (failed && offer.leader().equals(hello.peer())) {
+                uplink.members().stream()
+                        .filter(member -> !member.equals(hello.peer()))
+                        .forEach(member -> post.accept(member, new Packet.LeaderBrokeDown(hello.peer(), namesOfWork)));
+            } else {
+                post.accept(offer.leader(), new Packet.Farewell(offer.session(), failed));
+            }
+        });
     }
 
     /** Adds to the members among which it seeks a leader, until a leader names them all. */
@@ -94,6 +101,9 @@ public final class NodeWorker {
     public void receive(Packet.Offer offer) {
         if (uplink.accept(offer)) {
             uplink.send(hello);
+            if (offer.toNewProcess()) {
+                uplink.send(new Report.StartedAnew());
+            }
             work.repeat();
         }
     }
@@ -105,7 +115,7 @@ public final class NodeWorker {
     /** Sends the new reports, or a heartbeat if one is due. */
     public void flush() {
         hearsLeader = leader().isPresent();
-        holdsWork = !work.isEmpty();
+        namesOfWork = work.names();
         if (environment.nowMillis() >= holdingAtMillis && leader().isPresent()) {
             holdingAtMillis = environment.nowMillis() + HOLDING_MILLIS;
             work.reportFiles();

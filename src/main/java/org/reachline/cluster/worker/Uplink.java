@@ -61,6 +61,11 @@ final class Uplink {
         return latestOffer;
     }
 
+    /** Any thread may ask. */
+    List<Peer> members() {
+        return members.known();
+    }
+
     void learnMembers(List<Peer> current) {
         members.learn(current);
     }

@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.cluster.jobs.LedgerLimits;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -99,7 +100,6 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "either job may be to blame, so neither is held", failsWith = "members lost")
     void aTaskThatEndsANodeWithSeveralJobsTakesAtMostOneMember() {
         Simulation cluster = Simulation.settled(3);
         cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.of(1, 1e9)));
@@ -117,6 +117,31 @@ class CrashingNodesTest {
         }
 
         assertThat(deadMembers(cluster)).as("members lost").isLessThan(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void noJobOfAMemberThatBrokeDownRisksTheMajorityUntilThatIsBack(int member) {
+        Simulation cluster = new Simulation(1, 3, 2, LedgerLimits.DEFAULT);
+        cluster.time.pass(3_000);
+        for (int job = 0; job < 6; job++) {
+            cluster.submit("owner-" + job, CheckOptions.DEFAULT, List.of(SimulatedTask.composition(job, 60)));
+        }
+        cluster.time.pass(15_000);
+        SimulatedNode broken = cluster.nodes.get(member);
+        List<SimulatedTask> suspects = cluster.attempts.stream()
+                .filter(attempt -> attempt.running() && attempt.group.members().contains(broken.life()))
+                .map(attempt -> attempt.task)
+                .toList();
+        int before = cluster.attempts.size();
+        broken.breakDown();
+        cluster.time.pass(300_000);
+
+        assertThat(suspects).hasSize(2);
+        assertThat(cluster.attempts.stream().skip(before)).noneMatch(attempt -> suspects.contains(attempt.task));
+        broken.restart();
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.clients).allMatch(client -> client.result().status() == Status.COMPLETE);
     }
 
     @Test
@@ -192,6 +217,57 @@ class CrashingNodesTest {
                 .hasSize(30)
                 .noneMatch(attempt -> cluster.members.contains(
                         attempt.spec.members().getFirst().peer()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 14})
+    void aTaskThatEndsEveryNodeThatReturnsWithoutASignIsGivenUp(int nodes) {
+        Simulation cluster = Simulation.settled(nodes);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 3_600, node -> {
+            node.kill();
+            assertThat(deadMembers(cluster)).isLessThan(2);
+            node.restart();
+        });
+
+        assertThat(client.done()).as("given up").isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.FAILED);
+        assertThat(cluster.attempts).hasSizeBetween(30, 40);
+    }
+
+    @Test
+    void aTaskThatEndsItsNodesWithoutASignEndsAnOnlyMemberOnceAndIsGivenUp() {
+        Simulation cluster = Simulation.settled(1);
+        cluster.addNode(1);
+        cluster.addNode(1);
+        cluster.time.pass(3_000);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endCoordinators(cluster, 7_200, SimulatedNode::restart);
+
+        assertThat(client.done()).as("given up").isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.FAILED);
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> cluster.members.contains(
+                        attempt.spec.members().getFirst().peer()))
+                .hasSize(1);
+    }
+
+    /** Some of these rates hit each try just after its pause. The task is on all nodes, so every crash is one under it. */
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 61_000})
+    void crashesAtASteadyRateNeverFailATask(long everyMillis) {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedClient client = cluster.submit(
+                "ann",
+                new CheckOptions(false, CheckOptions.Method.AUTO, 5, Long.MAX_VALUE, false, HOUR_MILLIS),
+                List.of(SimulatedTask.of(0, 2e9).withBytesPerState(0)));
+        for (int crashes = 0; crashes < 70; crashes++) {
+            cluster.time.pass(everyMillis);
+            cluster.nodes.get(1 + crashes % 4).restart();
+        }
+        cluster.finish(2 * HOUR_MILLIS);
+
+        assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
     }
 
     @Test

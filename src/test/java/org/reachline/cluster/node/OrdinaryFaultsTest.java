@@ -12,7 +12,6 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** Shutdowns, restarts and bad nodes hold up no job, and what is held for a reason keeps its limits and gets its nodes back. */
 class OrdinaryFaultsTest {
@@ -204,9 +203,6 @@ class OrdinaryFaultsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a new leader cannot tell that a node has restarted",
-            failsWith = "the losses that it is told of")
     void aTaskIsToldOfANodeThatItHasLeftAndThatRestartsDuringATakeover() {
         Simulation cluster = Simulation.settled(6);
         submitWide(cluster, 0);
@@ -228,7 +224,6 @@ class OrdinaryFaultsTest {
     }
 
     @Test
-    @KnownIssue(because = "a catalog of one member lends none", failsWith = "the job ends")
     void aTaskDoesWithoutCrashingWorkersThoughNoMemberCanBeSpared() {
         assertATaskEndsBesideFrailWorkers(Simulation.settled(1));
     }

@@ -40,7 +40,7 @@ final class Attempt {
     /** Whether suspicion has left a spread run fewer nodes than it could otherwise have. */
     boolean narrowed;
 
-    /** Whether it {@link #lacksMemoryToOthers} at any time in which it could go to disk. */
+    /** Whether another attempt held a good part of a node's memory at any time in which this one could go to disk. */
     boolean crowded;
 
     /** What it was last told about going to disk. */
@@ -61,6 +61,7 @@ final class Attempt {
     boolean toldVerdicts;
 
     private final WorkerHost coordinator;
+    private final boolean needsSolitude;
 
     /** All the nodes that it has had, and that are not lost. Those that it has left may still hold its states. */
     private final Set<WorkerHost> visited = new HashSet<>();
@@ -86,6 +87,7 @@ final class Attempt {
         this.coordinator = coordinator;
         this.startedMillis = startedMillis;
         unsavedSinceMillis = startedMillis;
+        needsSolitude = run.crowdedByGuests;
         checkpointMillis = run.task.spec.options().checkpointMillis();
         waitedMillis = run.history.stateMillis(startedMillis);
     }
@@ -130,13 +132,22 @@ final class Attempt {
                         hosts.stream().anyMatch(host -> host.attempts.size() - host.guests() > (guest ? 0 : 1))));
     }
 
-    /** Whether another attempt holds a good part of the memory of one of its nodes. */
-    boolean lacksMemoryToOthers() {
-        return hosts().stream()
-                .anyMatch(host -> host.attempts.keySet().stream()
-                        .anyMatch(other -> !other.equals(this)
-                                && other.progress.memoryBytes() / other.seats.size()
-                                        > host.memoryBytes() / SLIGHT_DIVISOR));
+    /** Notes the other attempts that hold a good part of the memory of one of its nodes. */
+    void reviewNeighbours(long nowMillis) {
+        for (WorkerHost host : hosts()) {
+            for (Attempt other : host.attempts.keySet()) {
+                if (!other.equals(this)
+                        && other.progress.memoryBytes() / other.seats.size() > host.memoryBytes() / SLIGHT_DIVISOR) {
+                    crowded = true;
+                    run.crowdedByGuests |= other.guest && closesItsNodes(nowMillis);
+                }
+            }
+        }
+    }
+
+    /** Whether its nodes are closed even to the {@link ExpressLane}. */
+    boolean barsGuests(long nowMillis) {
+        return needsSolitude && closesItsNodes(nowMillis);
     }
 
     /** Whether other tasks are kept off its nodes, since they have taken their memory too often. */

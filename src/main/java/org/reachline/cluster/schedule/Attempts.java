@@ -138,7 +138,9 @@ final class Attempts {
             if (weighed.phase() == Progress.Phase.SEARCHING) {
                 attempt.unsavedSinceMillis = nowMillis;
             }
-            attempt.crowded |= attempt.run.retries.maySpill() && attempt.lacksMemoryToOthers();
+            if (attempt.run.retries.maySpill()) {
+                attempt.reviewNeighbours(nowMillis);
+            }
             attempt.reviewCheckpointTime();
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {

@@ -46,6 +46,9 @@ final class ExpressLane {
      * part of a backlog.
      */
     void admit(Collection<JobOwner> owners, Predicate<Run> mayStart, List<WorkerHost> usable, long nowMillis) {
+        guests().stream()
+                .filter(guest -> guest.coordinator().barsGuests(nowMillis))
+                .forEach(guest -> attempts.stop(guest, "gave way"));
         List<ScheduledJob> jobs = owners.stream()
                 .flatMap(owner -> owner.expressJob().stream())
                 .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
@@ -92,7 +95,7 @@ final class ExpressLane {
                     && run.attempt == null
                     && fitsOneCore(run, nowMillis)
                     && mayStart.test(run)) {
-                List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
+                List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis).stream().filter(host -> !host.barsGuests(nowMillis)).toList();
                 if (!allowed.isEmpty() && makeRoomFor(job, WorkerHost.coresOf(usable), nowMillis)) {
                     attempts.startAsGuest(run, quietest(allowed), usable);
                     return true;

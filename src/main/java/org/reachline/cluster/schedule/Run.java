@@ -68,6 +68,9 @@ final class Run {
     /** Whether it was sent to disk so as not to wait for missing nodes. */
     boolean didWithoutMissingNodes;
 
+    /** Whether guests of the {@link ExpressLane} have taken its memory on nodes that were closed to all else. */
+    boolean crowdedByGuests;
+
     /** Whether it has outstayed a trial in the {@link ExpressLane}. */
     boolean failedTrial;
 

@@ -95,6 +95,10 @@ final class WorkerHost {
         return largest;
     }
 
+    boolean barsGuests(long nowMillis) {
+        return attempts.keySet().stream().anyMatch(attempt -> attempt.barsGuests(nowMillis));
+    }
+
     int guests() {
         return (int) attempts.keySet().stream().filter(attempt -> attempt.guest).count();
     }

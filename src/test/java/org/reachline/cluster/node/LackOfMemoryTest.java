@@ -14,7 +14,6 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {
@@ -235,7 +234,9 @@ class LackOfMemoryTest {
             SimulatedClient other = cluster.submit(
                     "bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
             cluster.time.pass(4_000);
-            runOutOfMemory(last);
+            if (!cluster.attempts.getLast().equals(last)) {
+                runOutOfMemory(last);
+            }
             cluster.time.runUntil(other::done, HOUR_MILLIS);
         }
         cluster.finish(HOUR_MILLIS);
@@ -274,7 +275,6 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @KnownIssue(because = "short jobs enter closed nodes, and so excuse every try", failsWith = "the task is given up")
     void aTaskThatFitsNowhereIsGivenUpBesideAStreamOfShortJobs() {
         Simulation cluster = Simulation.settled(1);
         SimulatedClient client = cluster.submit(

@@ -14,6 +14,8 @@ public final class FailureBudget {
         INTERRUPTED(0),
         /** A file broke, and other nodes may do better. */
         FILE_BROKEN(1),
+        /** The node was at its limit on threads, which other work or another process may have used up. */
+        NO_THREADS(1),
         DISK_FULL(10),
         /** The node at fault is left out from now on, so this cannot repeat for ever. */
         DISK_TOO_SMALL(0),
@@ -35,7 +37,7 @@ public final class FailureBudget {
         public String label() {
             Failure shown = switch (this) {
                 case DISK_TOO_SMALL -> DISK_FULL;
-                case FILE_BROKEN -> INTERRUPTED;
+                case FILE_BROKEN, NO_THREADS -> INTERRUPTED;
                 default -> this;
             };
             return shown.name().toLowerCase(Locale.ROOT);
@@ -43,6 +45,11 @@ public final class FailureBudget {
     }
 
     private int spent;
+
+    /** Whether this describes {@link Failure#NO_THREADS}. Java tells that from a full heap only by these words. */
+    public static boolean isLackOfThreads(String cause) {
+        return cause.contains("unable to create native thread");
+    }
 
     /** Records a failure, and tells whether the work may be tried again. */
     public boolean spend(Failure failure) {

@@ -206,6 +206,10 @@ final class Attempts {
                         cause,
                         ending);
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
+            case TaskEnding.Crashed(String cause) when lacksThreads(cause) ->
+                fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
+            case TaskEnding.NoVerdict(var _, String cause, var _) when lacksThreads(cause) ->
+                fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
             case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
@@ -298,6 +302,11 @@ final class Attempts {
 
     void stopAll(AwaitedTask task, String how) {
         task.runs().forEach(run -> Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, how)));
+    }
+
+    /** A local check does not pause between attempts, so it cannot wait for threads. */
+    private boolean lacksThreads(String cause) {
+        return !fleet.local && FailureBudget.isLackOfThreads(cause);
     }
 
     /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */

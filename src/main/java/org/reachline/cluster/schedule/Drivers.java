@@ -2,6 +2,7 @@ package org.reachline.cluster.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -175,7 +176,8 @@ final class Drivers {
     }
 
     private void seatInTurn(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
-        Set<ScheduledJob> passedOver = new HashSet<>();
+        Set<ScheduledJob> passedOver = new HashSet<>(
+                Maps.filterValues(failures, failed -> failed.pausing(environment.nowMillis())).keySet());
         for (ScheduledJob job;
                 !usable.isEmpty()
                         && undeliveredBytes < MOST_UNDELIVERED_BYTES
@@ -306,7 +308,7 @@ final class Drivers {
     void fail(ScheduledJob job, String cause) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
-        if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host)) {
+        if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host, cause, environment.nowMillis())) {
             drop(job);
         } else {
             ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause);

@@ -2,6 +2,8 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.cluster.protocol.TaskEnding;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -10,7 +12,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.testing.KnownIssue;
 
 /** What becomes of a job whose driver runs out of heap, or whose orders throw. */
 class DriverFailureTest {
@@ -57,9 +58,6 @@ class DriverFailureTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a lack of threads counts as a full heap, whose few tries follow each other at once",
-            failsWith = "the last: out of memory: unable to create native thread")
     void aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread() {
         Simulation cluster = Simulation.settled(1);
         cluster.nodes.getFirst().failingDrives = Integer.MAX_VALUE;
@@ -70,6 +68,23 @@ class DriverFailureTest {
         cluster.finish(LIMIT_MILLIS);
 
         assertThat(client.result()).matches(result -> result.status() == Status.COMPLETE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTaskOutlastsAMinuteInWhichItsNodeCanStartNoThread(boolean asACrash) {
+        Simulation cluster = Simulation.settled(1);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 10, 1)));
+        String cause = "out of memory: unable to create native thread";
+        for (int look = 0; look < 120; look++) {
+            cluster.time.pass(500);
+            cluster.attempts.getLast().ending().complete(asACrash
+                    ? new TaskEnding.Crashed(cause)
+                    : new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, cause));
+        }
+        cluster.finish(LIMIT_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
     }
 
     @Test

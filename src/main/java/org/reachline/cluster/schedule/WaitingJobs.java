@@ -54,10 +54,12 @@ final class WaitingJobs {
             return Optional.empty();
         }
         int started = waiter.owner.startedJobs();
-        Optional<ScheduledJob> best = seated.filter(job -> onlyWaits(job, nowMillis) && keepsItsAnswers(job))
+        // An owner who has nothing under way is worth an answer that must be found again.
+        Optional<ScheduledJob> best = seated.filter(job -> onlyWaits(job, nowMillis))
+                .filter(job -> keepsItsAnswers(job) || (started == 0 && waiter.drives == 0))
                 .filter(job ->
                         waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
-                .max(BEST_LAST);
+                .max(Comparator.comparing(this::keepsItsAnswers).thenComparing(BEST_LAST));
         if (best.isEmpty()) {
             searchAtMillis = nowMillis + SEARCH_PAUSE_MILLIS;
         }

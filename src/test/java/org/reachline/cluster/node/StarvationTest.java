@@ -18,7 +18,6 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
-import org.reachline.testing.KnownIssue;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
@@ -234,9 +233,6 @@ class StarvationTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a job whose answers are in no store keeps its seat while the leader could not keep them",
-            failsWith = "the new owner is served")
     void largeAnswersKeepNoNewOwnerOutAmongJobsWithoutReuseEither() {
         assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0), LARGE_MODEL_BYTES))
                 .as("the new owner is served")

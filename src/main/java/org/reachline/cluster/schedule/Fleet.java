@@ -52,6 +52,9 @@ final class Fleet {
     /** The nodes that are expected back, by name. */
     private final Map<String, Missing> missing = new HashMap<>();
 
+    /** The same for the nodes that are left out since their disks do not answer. */
+    private final Map<WorkerHost, Missing> silentDisks = new HashMap<>();
+
     private Set<String> catalog = Set.of();
     private List<WorkerHost> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
@@ -92,14 +95,14 @@ final class Fleet {
                         node -> missing.put(node.name(), new Missing(node, Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
     }
 
-    /** Tells whether nodes are missing that may still come back. */
+    /** Tells whether nodes are missing that may still come back, or whose disks may still answer again. */
     boolean awaitsNodes(long nowMillis) {
-        return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis;
+        return (hosts.size() < expectedNodes && nowMillis < expectedUntilMillis) || silentDisks.values().stream().anyMatch(node -> nowMillis < node.untilMillis());
     }
 
     /** Tells whether a node with more than this memory is missing, and may still come back. Some origins do not count. */
     boolean awaitsNodeLargerThan(long memoryBytes, Predicate<String> ignored, long nowMillis) {
-        return missing.values().stream()
+        return Stream.concat(missing.values().stream(), silentDisks.values().stream())
                 .filter(node -> !ignored.test(originOf(node.peer())))
                 .anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
     }
@@ -133,6 +136,15 @@ final class Fleet {
 
     String originOf(Peer peer) {
         return peer.machine().equals(leader.machine()) ? "node " + peer.name() : "machine " + peer.machine();
+    }
+
+    /** Takes in what the workers last said of their disks. */
+    void reviewDisks(long nowMillis) {
+        Set<WorkerHost> silent = all().stream().filter(host -> !host.hasDisk() && !host.diskIsFull()).collect(Collectors.toSet());
+        silentDisks.keySet().retainAll(silent);
+        if (!silent.isEmpty() && withDisk().size() < hosts.size()) {
+            silent.forEach(host -> silentDisks.putIfAbsent(host, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS)));
+        }
     }
 
     /** Returns those whose disk hangs, if there are others that can take their work. */

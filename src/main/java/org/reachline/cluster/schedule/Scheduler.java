@@ -196,6 +196,7 @@ public final class Scheduler {
             answerShortJobs();
         }
         fleet.setCatalog(lead.catalogMembers().get());
+        fleet.reviewDisks(now());
         for (WorkerHost host : fleet.toRelieve()) {
             drivers.relieve(host);
             attempts.relieve(host);

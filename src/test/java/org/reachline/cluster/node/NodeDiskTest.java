@@ -10,7 +10,6 @@ import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.testing.KnownIssue;
 
 /** One node's bad disk costs a retry, while the others have good ones. */
 class NodeDiskTest {
@@ -31,7 +30,6 @@ class NodeDiskTest {
     }
 
     @Test
-    @KnownIssue(because = "only a missing node is waited for", failsWith = "no attempt goes to disk")
     void aTaskWaitsForTheMemoryOfANodeWhoseDiskHangsForAWhile() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(4);

@@ -81,7 +81,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
         JobThreads.OfJob threads = jobThreads.forJob(spec.sources().areSmall(), age);
         ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, threads.lookups());
-        return new ClusterJob(spec, spent, runner, threads.steps()).start(age);
+        return new ClusterJob(spec, spent, runner, threads.steps(), jobThreads::forOverdueJob).start(age);
     }
 
     @Override

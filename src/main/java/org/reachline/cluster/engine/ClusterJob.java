@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Optional;
@@ -31,17 +32,17 @@ final class ClusterJob {
     private final JobSpec spec;
     private final Duration spent;
     private final ClusterRunner runner;
-    private final Executor steps;
+    private final OverdueSteps steps;
     private final Supplier<Sources> sources;
     private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
     private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
     private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
-    ClusterJob(JobSpec spec, Duration spent, ClusterRunner runner, Function<Consumer<Throwable>, Executor> threads) {
+    ClusterJob(JobSpec spec, Duration spent, ClusterRunner runner, Function<Consumer<Throwable>, Executor> threads, Function<Consumer<Throwable>, Executor> whenOverdue) {
         this.spec = spec;
         this.spent = spent;
         this.runner = runner;
-        steps = threads.apply(ending::completeExceptionally);
+        steps = new OverdueSteps(threads.apply(ending::completeExceptionally), whenOverdue.apply(ending::completeExceptionally));
         sources = Suppliers.memoize(() -> spec.unpack().sources());
     }
 
@@ -53,11 +54,21 @@ final class ClusterJob {
                 .exceptionally(ending::completeExceptionally);
         var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
         if (spec.options().timeLimitMillis() > 0) {
+            hurryAfter(spec.options().timeLimitMillis() - spent.toMillis());
             // If the sources cannot be read, the model's own check says so.
             var _ = CompletableFuture.supplyAsync(
                     () -> Optional.ofNullable(sources.get().against()).map(_ -> oldResult.get()), steps);
         }
         return new Engine.Driver(ending, () -> cancelled.complete(null));
+    }
+
+    /** The limit of a job that no driver has read yet has not begun. */
+    private void hurryAfter(long millis) {
+        if (spent.isPositive()) {
+            CompletableFuture<Void> due = new CompletableFuture<Void>().completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
+            var _ = due.thenRun(steps::hurry);
+            var _ = cancelled.thenRun(() -> due.cancel(false));
+        }
     }
 
     private CompletableFuture<Result> compare(Result own) {

@@ -34,6 +34,7 @@ final class JobThreads {
     private final Pools forSmallModels;
     private final Pools forLargeModels;
     private final Pools forFreshJobs;
+    private final DriverThreads forOverdueJobs = new DriverThreads(1);
 
     /** One job's executors. That of its steps is made for what is to be told if one is stuck. */
     record OfJob(Function<Consumer<Throwable>, Executor> steps, Executor lookups) {}
@@ -94,8 +95,14 @@ final class JobThreads {
                 onEither(forLargeModels.lookups, forFreshJobs.lookups, fresh));
     }
 
+    /** Returns a further executor for the steps of a job that is at its time limit. */
+    Executor forOverdueJob(Consumer<Throwable> onStuck) {
+        return forOverdueJobs.forNextJob(onStuck);
+    }
+
     /** Drops the steps that have not begun, and all later ones. */
     void abandon() {
+        forOverdueJobs.abandon();
         for (Pools pools : List.of(forSmallModels, forLargeModels, forFreshJobs)) {
             pools.drivers.abandon();
             pools.lookups.shutdownNow();

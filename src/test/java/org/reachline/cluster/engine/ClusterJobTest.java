@@ -132,7 +132,7 @@ class ClusterJobTest {
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, HOUR_MILLIS, false);
         JobSpec spec = JobSpec.of(new Submission("key", "ann", "model", sources, limited));
         ClusterRunner runner = new ClusterRunner(spec.id(), new Unanswered(), planner, Runnable::run);
-        return new ClusterJob(spec, spent, runner, steps).start(Duration.ZERO);
+        return new ClusterJob(spec, spent, runner, steps, threads::forNextJob).start(Duration.ZERO);
     }
 
     private final class Unanswered implements Engine.TaskRequests {

@@ -6,7 +6,7 @@ import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 
 /**
- * Says where one lead's numbers for sessions and attempts start. One thread uses it.
+ * Hands out one lead's numbers for sessions, drivers and attempts. One thread uses it.
  *
  * <p>Workers and checkpoints rely on these numbers to rise, but a recovered or restored catalog may have lower terms than
  * the one that they last knew. So the catalog keeps an offset to its terms. A higher offset is used only once it is
@@ -26,6 +26,7 @@ public final class LeadNumbering {
     private final long highestStored;
     private long offset;
     private boolean storing;
+    private long last;
 
     public LeadNumbering(Catalog.Lead lead, ClusterEnvironment environment, CheckpointLedger checkpoints) {
         this.lead = lead;
@@ -41,6 +42,12 @@ public final class LeadNumbering {
     /** Returns a number above all that earlier leads counted to. It may rise during a lead. */
     public long first() {
         return (lead.term() + offset) << COUNT_BITS;
+    }
+
+    /** Returns a number above {@link #first} and all that it has returned before. */
+    public long next() {
+        last = Math.max(last, first()) + 1;
+        return last;
     }
 
     /**

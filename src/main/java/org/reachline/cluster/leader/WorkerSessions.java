@@ -78,7 +78,7 @@ final class WorkerSessions {
         if (!lead.numbering().catchUpWith(seek.session())) {
             return;
         }
-        lastNumber = Math.max(lastNumber, lead.numbering().first()) + 1;
+        lastNumber = lead.numbering().next();
         Packet offer = new Packet.Offer(lead.self(), seek.session(), lastNumber);
         if (seek.fromNewProcess()) {
             metNewProcess = true;

@@ -2,6 +2,7 @@ package org.reachline.cluster.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -88,7 +89,6 @@ final class Drivers {
     private final Map<ScheduledJob, DriverFailures> failures = new HashMap<>();
     private final Map<WorkerHost, Long> reservedUntilMillis = new HashMap<>();
     private int undriven;
-    private long lastNumber;
     /** Is up to date during a dispatch. */
     private long undeliveredBytes;
 
@@ -143,9 +143,7 @@ final class Drivers {
         if (job.driver != null) {
             drop(job);
         }
-        if (!parking.remove(job)) {
-            dequeue(job);
-        }
+        endWait(job);
         jobs.remove(job.id());
         failures.remove(job);
         job.owner.untried.remove(job);
@@ -200,7 +198,7 @@ final class Drivers {
                 reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS);
                 usable.remove(host);
             }
-            drive(job, host);
+            drive(job, ledger.spec(job.entry.job()), host);
         }
     }
 
@@ -210,42 +208,39 @@ final class Drivers {
                 .flatMap(owner -> owner.expressJob().stream())
                 .filter(job -> !underWay(job)
                         && !failures.containsKey(job)
-                        && free.test(job)
-                        && (job.owner.jobs == 1 || isSmall(job)))
+                        && free.test(job))
                 .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
                 .toList();
         for (ScheduledJob job : express) {
+            Supplier<JobSpec> spec = Suppliers.memoize(() -> ledger.spec(job.entry.job()));
+            if (job.small == null) {
+                job.small = spec.get().sources().areSmall();
+            }
+            boolean small = job.small;
+            if (!small && job.owner.jobs > 1) {
+                continue;
+            }
             List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
             Optional.of(allowed)
                     .filter(hosts -> !hosts.isEmpty())
                     .map(Drivers::leastBusy)
                     .filter(host ->
-                            host.driven.size() < (EXPRESS_OVERBOOKING + (isSmall(job) ? 1 : 0)) * mostJobs(host))
-                    .filter(host -> isSmall(job)
+                            host.driven.size() < (EXPRESS_OVERBOOKING + (small ? 1 : 0)) * mostJobs(host))
+                    .filter(host -> small
                             || (undeliveredBytes < MOST_UNDELIVERED_BYTES
-                                    && host.hasRoomForFiles(EXPRESS_OVERBOOKING, 0)))
+                                    && host.roomForFiles(EXPRESS_OVERBOOKING) > 0))
                     .ifPresent(host -> {
                         host.onExtraSeats.add(job);
-                        drive(job, host);
+drive(job, spec.get(), host);
                     });
         }
     }
 
-    private boolean isSmall(ScheduledJob job) {
-        if (job.small == null) {
-            job.small = ledger.spec(job.entry.job()).sources().areSmall();
-        }
-        return job.small;
-    }
-
-    private void drive(ScheduledJob job, WorkerHost host) {
-        lastNumber = Math.max(lastNumber, numbering.first()) + 1;
-        assign(job, host, lastNumber);
+    private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
+        assign(job, host, numbering.next());
         JobRecord record = job.entry.job();
-        JobSpec spec = ledger.spec(record);
         undeliveredBytes += spec.size();
         job.fileBytes = spec.size() + spec.sources().plainBytes();
-        host.fileBytes += job.fileBytes;
         host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job)));
     }
 
@@ -379,7 +374,7 @@ final class Drivers {
         DriverFailures failed = failures.get(job);
         int overbooking = overbookingFor(job);
         List<WorkerHost> roomy = hosts.stream()
-                .filter(host -> host.hasRoomForFiles(overbooking, 0))
+                .filter(host -> host.roomForFiles(overbooking) > 0)
                 .toList();
         if (!roomy.isEmpty()) {
             WorkerHost best = failed == null ? leastBusy(roomy) : Collections.min(roomy, failed.bestFirst());
@@ -388,8 +383,10 @@ final class Drivers {
             }
         }
         Stream<ScheduledJob> makingRoom = hosts.stream()
-                .flatMap(host ->
-                        host.driven.stream().filter(seated -> host.hasRoomForFiles(overbooking, seated.fileBytes)));
+                .flatMap(host -> {
+            long room = host.roomForFiles(overbooking);
+            return host.driven.stream().filter(seated -> room + seated.fileBytes > 0);
+        });
         return parking.yielder(job, makingRoom, environment.nowMillis()).map(yielder -> {
             WorkerHost host = drop(yielder);
             dequeue(yielder);
@@ -415,7 +412,7 @@ final class Drivers {
     }
 
     private void assign(ScheduledJob job, WorkerHost host, long number) {
-        dequeue(job);
+        endWait(job);
         job.owner.drivenJobs++;
         job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);
@@ -424,8 +421,6 @@ final class Drivers {
     private void unassign(ScheduledJob job, WorkerHost host) {
         job.owner.drivenJobs--;
         job.driver = null;
-        host.fileBytes -= job.fileBytes;
-        job.fileBytes = 0;
         host.driven.remove(job);
         host.onExtraSeats.remove(job);
         requeue(job);
@@ -434,6 +429,13 @@ final class Drivers {
     private void requeue(ScheduledJob job) {
         job.owner.undriven.addFirst(job);
         undriven++;
+    }
+
+    /** Takes a job without a driver from where it waits. */
+    private void endWait(ScheduledJob job) {
+        if (!parking.remove(job)) {
+            dequeue(job);
+        }
     }
 
     private void dequeue(ScheduledJob job) {

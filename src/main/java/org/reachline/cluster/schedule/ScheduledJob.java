@@ -41,7 +41,7 @@ final class ScheduledJob {
 
     long drivenAtMillis;
 
-    /** What its files take on its node. It is 0 for a driver that an earlier leader has chosen. */
+    /** What its files take on its node, packed and unpacked. It is 0 for a driver that an earlier leader has chosen. */
     long fileBytes;
 
     /** When its node was last asked whether it still drives it. */

@@ -41,9 +41,6 @@ final class WorkerHost {
 
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
-    /** What the files of the driven jobs take, packed and unpacked. */
-    long fileBytes;
-
     /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
 
@@ -176,10 +173,9 @@ final class WorkerHost {
         return undeliveredBytes.getAsLong();
     }
 
-    /** Whether it may take one more job, once files of {@code freedBytes} have left it. */
-    boolean hasRoomForFiles(int overbooking, long freedBytes) {
-        return fileBytes - freedBytes
-                < overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES);
+    /** It may take one more job while this is positive. */
+    long roomForFiles(int overbooking) {
+        return overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES) - driven.stream().mapToLong(job -> job.fileBytes).sum();
     }
 
     void send(LeaderOrder order) {

@@ -7,5 +7,5 @@ Left over from the case `public-waits-use-up-threads-and-fail-jobs`. Found by a 
 - **Fix:** It passes the job's own message on.
 - **Test:** `ClusterJobTest.aDriverThatBreaksDownNamesWhatItLacked`.
 - **Cost:** None. The message may now name a configuration too.
-- **Left:** The job still fails for good, since its few tries follow each other at once. The scheduler would have to pause them.
-  `DriverFailureTest.aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread` is a known issue.
+- **Later:** The job still failed for good, since its few tries followed each other at once. A driver or a task that lacks threads now has 60 tries on a cluster, with growing pauses.
+  Tests: `DriverFailureTest.aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread` and `aTaskOutlastsAMinuteInWhichItsNodeCanStartNoThread`.

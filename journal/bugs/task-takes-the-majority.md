@@ -16,3 +16,5 @@ No model is known that still ends a real node, so this was not shown on a runnin
   `turns-machine-shutdown-stalls-job`: the leader sees the same in both. The same holds if the first node that broke down worked for several jobs. Test: `aTaskThatEndsItsNodesWithoutASignTakesAtMostOneMember` and `aTaskThatEndsANodeWithSeveralJobsTakesAtMostOneMember`, expected to fail.
 - Work that ends a whole group at once gives no warning. Only keeping every first attempt from a majority of the members would help, which leaves a cluster of three one node to search on.
   Test: `aTaskThatEndsItsWholeGroupLeavesTheMajority`, expected to fail.
+
+**Later.** See [breakdown-with-several-jobs](breakdown-with-several-jobs.md) and [work-that-losses-follow](work-that-losses-follow.md).

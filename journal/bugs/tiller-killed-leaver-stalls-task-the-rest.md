@@ -6,3 +6,6 @@
 - **Fix.** A new leader tells the coordinator of each search that it takes over of every missing node, and of every later loss. The coordinator ignores those that it does not need.
 - **Test.** Two new rows of `OrdinaryFaultsTest.theLossOfANodeThatATaskHasLeftIsOnlyToldToItsCoordinator`. It was not shown on separate processes.
 - **Cost.** One message for each such search and lost node. A node that restarts within the takeover is not seen as lost, and can still cost the 30 s.
+
+**Later.** A process now says that its session is its first, and a new leader tells the searches that it takes over of such nodes too.
+Test: `aTaskIsToldOfANodeThatItHasLeftAndThatRestartsDuringATakeover`, which was an expected failure.

@@ -1,12 +1,12 @@
 package org.reachline.cluster.engine;
 
-import java.util.concurrent.TimeUnit;
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,11 +38,17 @@ final class ClusterJob {
     private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
     private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
-    ClusterJob(JobSpec spec, Duration spent, ClusterRunner runner, Function<Consumer<Throwable>, Executor> threads, Function<Consumer<Throwable>, Executor> whenOverdue) {
+    ClusterJob(
+            JobSpec spec,
+            Duration spent,
+            ClusterRunner runner,
+            Function<Consumer<Throwable>, Executor> threads,
+            Function<Consumer<Throwable>, Executor> whenOverdue) {
         this.spec = spec;
         this.spent = spent;
         this.runner = runner;
-        steps = new OverdueSteps(threads.apply(ending::completeExceptionally), whenOverdue.apply(ending::completeExceptionally));
+        steps = new OverdueSteps(
+                threads.apply(ending::completeExceptionally), whenOverdue.apply(ending::completeExceptionally));
         sources = Suppliers.memoize(() -> spec.unpack().sources());
     }
 
@@ -65,7 +71,8 @@ final class ClusterJob {
     /** The limit of a job that no driver has read yet has not begun. */
     private void hurryAfter(long millis) {
         if (spent.isPositive()) {
-            CompletableFuture<Void> due = new CompletableFuture<Void>().completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
+            CompletableFuture<Void> due =
+                    new CompletableFuture<Void>().completeOnTimeout(null, millis, TimeUnit.MILLISECONDS);
             var _ = due.thenRun(steps::hurry);
             var _ = cancelled.thenRun(() -> due.cancel(false));
         }

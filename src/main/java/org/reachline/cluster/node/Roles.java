@@ -169,7 +169,7 @@ final class Roles implements EventLoop.Handler {
         standbys.tellAll(new Packet.Referral(self));
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Leader leader = new Leader(
-                        self, worker.release(), lead, catalog::members, environment, ledgers, leftovers::known, meters);
+                self, worker.release(), lead, catalog::members, environment, ledgers, leftovers::known, meters);
         lastWords.filter(_ -> environment.nowMillis() < lastWordsUntilMillis).ifPresent(leader::receive);
         return new Term(lead, leader, meters);
     }

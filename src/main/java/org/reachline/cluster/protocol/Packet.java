@@ -1,7 +1,7 @@
 package org.reachline.cluster.protocol;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.reachline.platform.transport.Peer;
 
 /** One transmission between a worker and a catalog member. */

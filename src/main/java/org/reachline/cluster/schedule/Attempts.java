@@ -48,7 +48,6 @@ final class Attempts {
     private final MeterRegistry meters;
     private final LeadNumbering numbering;
     private final Map<Long, Attempt> byNumber = new LinkedHashMap<>();
-    private long lastNumber;
 
     Attempts(Lead lead, Fleet fleet, Runs runs, ActivityLog log) {
         this.environment = lead.environment();
@@ -111,8 +110,7 @@ final class Attempts {
     }
 
     long nextNumber() {
-        lastNumber = Math.max(lastNumber, numbering.first()) + 1;
-        return lastNumber;
+        return numbering.next();
     }
 
     void resize(Attempt attempt, List<AttemptSeat> seats) {
@@ -206,10 +204,10 @@ final class Attempts {
                         cause,
                         ending);
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
-            case TaskEnding.Crashed(String cause) when lacksThreads(cause) ->
-                fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
-            case TaskEnding.NoVerdict(var _, String cause, var _) when lacksThreads(cause) ->
-                fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
+            case TaskEnding.Crashed(String cause)
+            when lacksThreads(cause) -> fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
+            case TaskEnding.NoVerdict(var _, String cause, var _)
+            when lacksThreads(cause) -> fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
             case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {

@@ -174,8 +174,9 @@ final class Drivers {
     }
 
     private void seatInTurn(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
-        Set<ScheduledJob> passedOver = new HashSet<>(
-                Maps.filterValues(failures, failed -> failed.pausing(environment.nowMillis())).keySet());
+        Set<ScheduledJob> passedOver =
+                new HashSet<>(Maps.filterValues(failures, failed -> failed.pausing(environment.nowMillis()))
+                        .keySet());
         for (ScheduledJob job;
                 !usable.isEmpty()
                         && undeliveredBytes < MOST_UNDELIVERED_BYTES
@@ -206,9 +207,7 @@ final class Drivers {
     private void seatExpressJobs(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
         List<ScheduledJob> express = owners.values().stream()
                 .flatMap(owner -> owner.expressJob().stream())
-                .filter(job -> !underWay(job)
-                        && !failures.containsKey(job)
-                        && free.test(job))
+                .filter(job -> !underWay(job) && !failures.containsKey(job) && free.test(job))
                 .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
                 .toList();
         for (ScheduledJob job : express) {
@@ -224,14 +223,13 @@ final class Drivers {
             Optional.of(allowed)
                     .filter(hosts -> !hosts.isEmpty())
                     .map(Drivers::leastBusy)
-                    .filter(host ->
-                            host.driven.size() < (EXPRESS_OVERBOOKING + (small ? 1 : 0)) * mostJobs(host))
+                    .filter(host -> host.driven.size() < (EXPRESS_OVERBOOKING + (small ? 1 : 0)) * mostJobs(host))
                     .filter(host -> small
                             || (undeliveredBytes < MOST_UNDELIVERED_BYTES
                                     && host.roomForFiles(EXPRESS_OVERBOOKING) > 0))
                     .ifPresent(host -> {
                         host.onExtraSeats.add(job);
-drive(job, spec.get(), host);
+                        drive(job, spec.get(), host);
                     });
         }
     }
@@ -382,8 +380,7 @@ drive(job, spec.get(), host);
                 return Optional.of(best);
             }
         }
-        Stream<ScheduledJob> makingRoom = hosts.stream()
-                .flatMap(host -> {
+        Stream<ScheduledJob> makingRoom = hosts.stream().flatMap(host -> {
             long room = host.roomForFiles(overbooking);
             return host.driven.stream().filter(seated -> room + seated.fileBytes > 0);
         });

@@ -95,7 +95,9 @@ final class ExpressLane {
                     && run.attempt == null
                     && fitsOneCore(run, nowMillis)
                     && mayStart.test(run)) {
-                List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis).stream().filter(host -> !host.barsGuests(nowMillis)).toList();
+                List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis).stream()
+                        .filter(host -> !host.barsGuests(nowMillis))
+                        .toList();
                 if (!allowed.isEmpty() && makeRoomFor(job, WorkerHost.coresOf(usable), nowMillis)) {
                     attempts.startAsGuest(run, quietest(allowed), usable);
                     return true;

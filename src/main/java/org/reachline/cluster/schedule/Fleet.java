@@ -97,7 +97,8 @@ final class Fleet {
 
     /** Tells whether nodes are missing that may still come back, or whose disks may still answer again. */
     boolean awaitsNodes(long nowMillis) {
-        return (hosts.size() < expectedNodes && nowMillis < expectedUntilMillis) || silentDisks.values().stream().anyMatch(node -> nowMillis < node.untilMillis());
+        return (hosts.size() < expectedNodes && nowMillis < expectedUntilMillis)
+                || silentDisks.values().stream().anyMatch(node -> nowMillis < node.untilMillis());
     }
 
     /** Tells whether a node with more than this memory is missing, and may still come back. Some origins do not count. */
@@ -140,10 +141,13 @@ final class Fleet {
 
     /** Takes in what the workers last said of their disks. */
     void reviewDisks(long nowMillis) {
-        Set<WorkerHost> silent = all().stream().filter(host -> !host.hasDisk() && !host.diskIsFull()).collect(Collectors.toSet());
+        Set<WorkerHost> silent = all().stream()
+                .filter(host -> !host.hasDisk() && !host.diskIsFull())
+                .collect(Collectors.toSet());
         silentDisks.keySet().retainAll(silent);
         if (!silent.isEmpty() && withDisk().size() < hosts.size()) {
-            silent.forEach(host -> silentDisks.putIfAbsent(host, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS)));
+            silent.forEach(host -> silentDisks.putIfAbsent(
+                    host, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS)));
         }
     }
 

@@ -1,9 +1,9 @@
 package org.reachline.cluster.schedule;
 
-import java.util.HashMap;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

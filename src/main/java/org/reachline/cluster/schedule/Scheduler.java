@@ -146,7 +146,9 @@ public final class Scheduler {
         NodeLoss loss = new NodeLoss(node.name(), fleet.originOf(node), NodeLoss.Cause.FAILED, true, now(), now());
         fleet.setCatalog(lead.catalogMembers().get());
         for (String name : lastWords.work()) {
-            drivers.find(name).ifPresentOrElse(job -> job.suspicion.blame(loss, 0, true), () -> runs.blameOnceAwaited(name, loss));
+            drivers.find(name)
+                    .ifPresentOrElse(
+                            job -> job.suspicion.blame(loss, 0, true), () -> runs.blameOnceAwaited(name, loss));
         }
     }
 

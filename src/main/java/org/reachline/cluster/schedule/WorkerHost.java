@@ -175,7 +175,8 @@ final class WorkerHost {
 
     /** It may take one more job while this is positive. */
     long roomForFiles(int overbooking) {
-        return overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES) - driven.stream().mapToLong(job -> job.fileBytes).sum();
+        return overbooking * (LEAST_ROOM_FOR_FILES + memoryBytes() / MEMORY_PER_ROOM_FOR_FILES)
+                - driven.stream().mapToLong(job -> job.fileBytes).sum();
     }
 
     void send(LeaderOrder order) {

@@ -2,8 +2,6 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.cluster.protocol.TaskEnding;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -11,7 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.failure.NoVerdictException;
 
 /** What becomes of a job whose driver runs out of heap, or whose orders throw. */
 class DriverFailureTest {
@@ -78,9 +78,13 @@ class DriverFailureTest {
         String cause = "out of memory: unable to create native thread";
         for (int look = 0; look < 120; look++) {
             cluster.time.pass(500);
-            cluster.attempts.getLast().ending().complete(asACrash
-                    ? new TaskEnding.Crashed(cause)
-                    : new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, cause));
+            cluster.attempts
+                    .getLast()
+                    .ending()
+                    .complete(
+                            asACrash
+                                    ? new TaskEnding.Crashed(cause)
+                                    : new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, cause));
         }
         cluster.finish(LIMIT_MILLIS);
 

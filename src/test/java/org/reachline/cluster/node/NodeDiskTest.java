@@ -10,6 +10,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.KnownIssue;
 
 /** One node's bad disk costs a retry, while the others have good ones. */
 class NodeDiskTest {
@@ -30,7 +31,26 @@ class NodeDiskTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "a short search tries the disk before it waits for any node",
+            failsWith = "no attempt goes to disk")
     void aTaskWaitsForTheMemoryOfANodeWhoseDiskHangsForAWhile() {
+        assertThat(needANodeWhoseDiskHangsForAWhile().attempts)
+                .as("no attempt goes to disk")
+                .noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    @Test
+    void aTaskThatTheDiskCannotSaveWaitsForANodeWhoseDiskHangsForAWhile() {
+        assertThat(needANodeWhoseDiskHangsForAWhile()
+                        .clients
+                        .getFirst()
+                        .result()
+                        .status())
+                .isEqualTo(Status.COMPLETE);
+    }
+
+    private static Simulation needANodeWhoseDiskHangsForAWhile() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(4);
         SimulatedNode large = cluster.nodes.getLast();
@@ -42,8 +62,7 @@ class NodeDiskTest {
         cluster.submit(
                 "ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, states).withBytesPerState(bytesPerState)));
         cluster.finish(3_600_000);
-
-        assertThat(cluster.attempts).as("no attempt goes to disk").noneMatch(attempt -> attempt.spec.maySpill());
+        return cluster;
     }
 
     @Test

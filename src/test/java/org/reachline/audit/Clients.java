@@ -190,15 +190,16 @@ final class Clients implements AutoCloseable {
     }
 
     private void awaitEnd(Exchange job, SplittableRandom random) throws IOException, InterruptedException {
+        Duration extra = workload.extraTimeFor(job.submission().model());
         Exchange reply;
         do {
             reply = insist(member -> recorder.read(member, job, 3), random);
-        } while (reply.succeeded() && !reply.showsEnd() && hasTime());
+        } while (reply.succeeded() && !reply.showsEnd() && hasTime(extra));
     }
 
     private Exchange insist(Request request, SplittableRandom random) throws IOException, InterruptedException {
         Exchange reply = request.send(anyMember(random));
-        while (reply.unserved() && hasTime()) {
+        while (reply.unserved() && hasTime(Duration.ZERO)) {
             Thread.sleep(RETRY_PAUSE);
             reply = request.send(anyMember(random));
         }
@@ -209,8 +210,8 @@ final class Clients implements AutoCloseable {
         return recorder.members().get(random.nextInt(recorder.members().size()));
     }
 
-    private boolean hasTime() {
-        return !finishing || System.nanoTime() - deadlineNanos < 0;
+    private boolean hasTime(Duration extra) {
+        return !finishing || System.nanoTime() - deadlineNanos < extra.toNanos();
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ record Workload(Path folder, Map<String, JsonNode> answers, Map<String, KnownGra
     static final String UNTIMED = "untimed/main.tnces";
     static final String ANSWERS = "answers.jsonl";
     static final String GRAPHS = "graphs.jsonl";
+    static final int LOCAL_THREADS = 4;
 
     /**
      * The folders of small models that share most of their work: a night of many lines, a night of one line in many
@@ -46,6 +48,14 @@ record Workload(Path folder, Map<String, JsonNode> answers, Map<String, KnownGra
         return answers.keySet().stream()
                 .filter(model -> model.startsWith(part + "/"))
                 .toList();
+    }
+
+    /** A large revision whose local check took over a minute may take that much processor time beyond the audit's limit. */
+    Duration extraTimeFor(String model) {
+        long seconds = answers.containsKey(model)
+                ? answers.get(model).at("/work/seconds").asLong()
+                : 0;
+        return Duration.ofSeconds(model.startsWith("large/night/") && seconds > 60 ? LOCAL_THREADS * seconds : 0);
     }
 
     /** The {@code sources} of a submission: all files in the model's folder. */

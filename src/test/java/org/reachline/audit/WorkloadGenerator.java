@@ -163,7 +163,14 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
     private Command local(Object... words) {
         return reachline
                 .with(words)
-                .with("--json", "--threads", 4, "--memory", "2g", "--data", folder.resolve("store"));
+                .with(
+                        "--json",
+                        "--threads",
+                        Workload.LOCAL_THREADS,
+                        "--memory",
+                        "2g",
+                        "--data",
+                        folder.resolve("store"));
     }
 
     private void write(String model, String text) throws IOException {

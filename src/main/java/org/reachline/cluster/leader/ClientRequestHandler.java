@@ -107,11 +107,8 @@ public final class ClientRequestHandler {
         });
     }
 
-    /** Completes with true when a job has ended, or at once with false if it is not known. */
-    public CompletableFuture<Boolean> ended(String job) {
-        return ledger.find(job)
-                .map(entry -> entry.ended().thenApply(_ -> true))
-                .orElse(CompletableFuture.completedFuture(false));
+    public boolean hasEnded(String job) {
+        return ledger.find(job).filter(entry -> entry.ended().isDone()).isPresent();
     }
 
     /** Completes when one of these jobs has ended or is not known. The caller completes it when it stops waiting. */

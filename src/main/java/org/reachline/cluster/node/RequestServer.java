@@ -61,12 +61,9 @@ final class RequestServer {
             case ClientRequest.GetResult(String job, long waitMillis) ->
                 term().leader()
                         .desk()
-                        .ended(job)
-                        .completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS)
-                        .thenComposeAsync(
-                                ended -> atDesk(desk -> desk.result(job))
-                                        .thenApply(result -> new ClientRequest.GetResult.Answer(result, ended)),
-                                loop);
+                        .anyEnded(List.of(job))
+                        .completeOnTimeout(null, waitMillis, TimeUnit.MILLISECONDS)
+                        .thenComposeAsync(_ -> atDesk(desk -> resultOf(job, desk)), loop);
             case ClientRequest.GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) ->
                 term().leader()
                         .desk()
@@ -88,6 +85,11 @@ final class RequestServer {
                 CompletableFuture.completedFuture(term().meters().scrape());
             case ClientRequest.IsReady(boolean asMember) -> CompletableFuture.completedFuture(isReady(asMember));
         };
+    }
+
+    private static CompletableFuture<ClientRequest.GetResult.Answer> resultOf(String job, ClientRequestHandler desk) {
+        boolean ended = desk.hasEnded(job);
+        return desk.result(job).thenApply(result -> new ClientRequest.GetResult.Answer(result, ended));
     }
 
     private boolean isReady(boolean asMember) {

@@ -36,8 +36,8 @@ final class BulkRoutes {
     void addTo(RoutesConfig routes) {
         routes.post(
                 BulkMessages.JOBS,
-                ApiErrors.guarded(context -> reply(
-                        context, Cbor.write(uploads.receive(context, body -> submit(body, Caller.of(context)))))));
+                ApiErrors.guarded(context ->
+                        reply(context, Cbor.write(uploads.receive(context, body -> submit(body, context))))));
         routes.post(BulkMessages.UPDATES, ApiErrors.guarded(this::updates));
         routes.get(BulkMessages.SOURCES + "/{job}", ApiErrors.guarded(this::sources));
     }
@@ -64,7 +64,8 @@ final class BulkRoutes {
     }
 
     /** If the cluster is unavailable for one job, the whole request fails. All of it is safe to repeat. */
-    private BulkMessages.Receipt[] submit(byte[] body, Caller caller) {
+    private BulkMessages.Receipt[] submit(byte[] body, Context context) {
+        Caller caller = Caller.of(context);
         BulkMessages.Job[] upload = read(body, BulkMessages.Job[].class);
         checkArgument(
                 upload.length <= BulkMessages.MAX_JOBS && Stream.of(upload).allMatch(Objects::nonNull),
@@ -72,15 +73,19 @@ final class BulkRoutes {
                 BulkMessages.MAX_JOBS);
         List<CompletableFuture<BulkMessages.Receipt>> receipts = Stream.of(upload)
                 .map(job -> CompletableFuture.completedFuture(job)
-                        .thenCompose(_ -> submit(job.resolve(caller), caller))
+                        .thenCompose(_ -> submit(job.resolve(caller), caller, ClientLink.of(context)))
                         .<BulkMessages.Receipt>thenApply(BulkMessages.Receipt.Accepted::new)
                         .exceptionally(BulkRoutes::receiptOf))
                 .toList();
         return receipts.stream().map(CompletableFuture::join).toArray(BulkMessages.Receipt[]::new);
     }
 
-    private CompletableFuture<String> submit(JobSpec job, Caller caller) {
+    private CompletableFuture<String> submit(JobSpec job, Caller caller, ClientLink link) {
         filter.requireNoneIn(job);
+        // While this member stood still, another may have told the command that the model is refused.
+        if (link.hasClosed()) {
+            throw new RefusedException("the command has given up this request");
+        }
         return caller.jobs().submit(job);
     }
 

@@ -130,7 +130,7 @@ final class ClientLink {
     }
 
     /** Jetty reads nothing while it handles a request. If this reads the start of the next one, the client is told to send that anew. */
-    private boolean hasClosed() {
+    boolean hasClosed() {
         try {
             int read = connection.fill(BufferUtil.allocate(1 << 10));
             if (read != 0) {

@@ -10,10 +10,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +49,7 @@ import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.SourcePart;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
@@ -83,6 +86,35 @@ class ClusterClientTest {
             assertThat(client.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
         }
         assertThat(cutOff.submissions).isEqualTo(healthy.submissions).containsExactly(Map.entry("key", SUBMISSION));
+    }
+
+    @Test
+    void aMemberThatStoodStillPassesOnNoJobOfACommandThatHasGone() throws IOException {
+        FakeJobs jobs = new FakeJobs();
+        CompletableFuture<Void> goesOn = new CompletableFuture<>();
+        var usual = jobs.acknowledge;
+        jobs.acknowledge = job -> {
+            goesOn.join();
+            return usual.apply(job);
+        };
+        byte[] body = Cbor.write(
+                Stream.of(SUBMISSION, new Submission("late", "ada", "m", SUBMISSION.sources(), CheckOptions.DEFAULT))
+                        .map(JobSpec::of)
+                        .map(job -> BulkMessages.Job.of(job, job.sources()))
+                        .toList());
+        String head =
+                "POST %s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: reachline\r\nAccept: */*\r\nAuthorization: Bearer %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
+                        .formatted(BulkMessages.JOBS, CREDENTIALS.secret(), BulkMessages.TYPE, body.length);
+
+        try (Socket command = new Socket(InetAddress.getLoopbackAddress(), serve(jobs))) {
+            command.getOutputStream().write(Bytes.concat(head.getBytes(StandardCharsets.UTF_8), body));
+            command.shutdownOutput();
+            goesOn.complete(null);
+            assertThat(command.getInputStream())
+                    .asString(StandardCharsets.ISO_8859_1)
+                    .startsWith("HTTP/1.1 200");
+        }
+        assertThat(jobs.submissions).doesNotContainKey("late");
     }
 
     @Test

@@ -16,12 +16,17 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Where models are checked: on a cluster if one is named, and else on this machine. */
 public final class Venue {
     /** Nothing can be written below it, so a user without a home keeps nothing. */
     private static final Path NO_HOME = Path.of("/dev/null");
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
 
     @Mixin
     private ConnectionOption connection;
@@ -76,6 +81,9 @@ public final class Venue {
 
     Checks openHere(CheckOptions options, @Nullable Sources old, Store store) {
         checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        if (command.commandLine().getParseResult().hasMatchedOption("--cluster")) {
+            command.commandLine().getErr().println("reachline: --cluster is empty, so this runs on this machine");
+        }
         return new LocalChecks(
                 new LocalChecker(folder(), store, limits.threads(), limits.memoryBytes()),
                 limits.threads(),

@@ -41,7 +41,7 @@ import org.reachline.platform.failure.NoVerdictException;
  * Thread-safe.
  */
 public final class ClusterRunner implements TaskRunner {
-    /** The scope in which a job asks again if it wants a task's graph, and has joined a run that did not keep it. */
+    /** The scope in which a job asks again if it wants a task's graph, and the run did not keep it. */
     private static final String KEEPING_GRAPH = "keeping the graph";
 
     private final String job;
@@ -49,12 +49,19 @@ public final class ClusterRunner implements TaskRunner {
     private final OpenRequests open;
     private final Planner planner;
     private final Executor lookups;
+    private final GraphRetries graphRetries;
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
 
     /** The runs that are under way, or that a full heap has ended. */
     private final Set<TaskRun> unanswered = ConcurrentHashMap.newKeySet();
 
     public ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
+        this(job, requests, planner, lookups, GraphRetries.NONE);
+    }
+
+    ClusterRunner(
+            String job, Engine.TaskRequests requests, Planner planner, Executor lookups, GraphRetries graphRetries) {
+        this.graphRetries = graphRetries;
         this.job = job;
         this.requests = requests;
         open = new OpenRequests(requests);
@@ -102,7 +109,18 @@ public final class ClusterRunner implements TaskRunner {
 
     @Override
     public CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover) {
-        return planner.keepGraph(model, cover);
+        return keepGraph(model, cover, 0);
+    }
+
+    private CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover, int retries) {
+        return planner.keepGraph(model, cover)
+                .thenCompose(kept -> kept
+                                || retries == GraphRetries.MOST
+                                || !graphRetries.storeIsDisturbed().getAsBoolean()
+                        ? CompletableFuture.completedFuture(kept)
+                        : CompletableFuture.completedFuture(retries + 1)
+                                .thenComposeAsync(
+                                        next -> keepGraph(model, cover, next), graphRetries.after(retries, lookups)));
     }
 
     @Override
@@ -148,6 +166,9 @@ public final class ClusterRunner implements TaskRunner {
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
+
+        /** Only the handling of a reply uses it. */
+        private int retries;
         /** The answer of a run that kept no graph. It stands, whatever becomes of the run that is to keep one. */
         private volatile Optional<Answer> withoutGraph = Optional.empty();
 
@@ -165,13 +186,25 @@ public final class ClusterRunner implements TaskRunner {
                         && answered.took() != null) {
                     race.orElseThrow().history().accept(answered.took());
                 }
-                if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
-                    withoutGraph = Optional.of(given);
-                    ask(request, KEEPING_GRAPH);
-                } else {
+                if (!options.keepGraph() || retries > GraphRetries.MOST || !mayYetKeepGraph(reply, given, task)) {
                     answer.complete(given);
+                    return;
+                }
+                withoutGraph = Optional.of(given);
+                int before = retries++;
+                Runnable again = () -> ask(request, scope + "/" + KEEPING_GRAPH);
+                if (before == 0 && scope.isEmpty() && !wasAskedForGraph(reply)) {
+                    again.run();
+                } else {
+                    graphRetries.after(Math.max(0, before - 1), lookups).execute(again);
                 }
             });
+        }
+
+        private boolean mayYetKeepGraph(LeaderOrder.Reply reply, Answer given, byte[] task) {
+            return (!wasAskedForGraph(reply) || graphRetries.storeIsDisturbed().getAsBoolean())
+                    && given.outcome().complete()
+                    && !planner.hasKeptGraph(task);
         }
 
         private synchronized void ask(TaskSpec task, Consumer<LeaderOrder.Reply> onReply) {

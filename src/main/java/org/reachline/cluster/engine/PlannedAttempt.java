@@ -3,6 +3,7 @@ package org.reachline.cluster.engine;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -36,6 +37,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
     private static final double WIDENING_PART = 0.4;
 
     private final AttemptSpec attempt;
+    private final BooleanSupplier storeIsDisturbed;
     private final CompletableFuture<Exploration> exploration = new CompletableFuture<>();
     private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
     private final TaskRun run;
@@ -45,6 +47,15 @@ public final class PlannedAttempt implements Engine.Coordinator {
     private volatile long checkpointMillis;
 
     public PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
+        this(attempt, planner, explorer, () -> false);
+    }
+
+    PlannedAttempt(
+            AttemptSpec attempt,
+            TaskStarter planner,
+            Function<Assignment, Exploration> explorer,
+            BooleanSupplier storeIsDisturbed) {
+        this.storeIsDisturbed = storeIsDisturbed;
         this.attempt = attempt;
         TaskSpec spec = attempt.task();
         local = spec.task().held() != null;
@@ -143,7 +154,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
         return new TaskEnding.Answered(
                 answer.outcome().work().exploredStates(),
                 packed,
-                attempt.task().options().keepGraph(),
+                attempt.task().options().keepGraph() && !storeIsDisturbed.getAsBoolean(),
                 run.leavesPathsToRival(),
                 whole ? new Forecast(attempt.role().composes(), run.progress().cpuMillis(), 1) : null);
     }

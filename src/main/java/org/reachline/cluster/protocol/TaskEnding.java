@@ -20,7 +20,7 @@ public sealed interface TaskEnding {
     /**
      * Exploring this many states gave this {@link Answer}.
      *
-     * @param askedForGraph whether the attempt had to keep its graph, which it did if it could
+     * @param askedForGraph whether the attempt had to keep its graph and saw no fault of the store, so that it did if there was room
      * @param leavesPaths whether the other method may find paths that the answer lacks
      * @param took what similar tasks may be expected to take, or null if the attempt did only a part of the work
      */

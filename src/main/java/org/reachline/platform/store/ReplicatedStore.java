@@ -51,6 +51,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     /** After this long, a write tries no further holders. */
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(10);
 
+    private static final Duration LATELY = Duration.ofMinutes(1);
     private static final int MOST_SEARCHED_NODES = 12;
     private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
     private static final long RECENT_BYTES = 16 << 20;
@@ -174,6 +175,11 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                             failed.stream().map(Peer::name).sorted().toList());
         }
         return false;
+    }
+
+    /** Whether a fault may be why a value was lately not stored or not found. Otherwise there was no room for it. */
+    public boolean isDisturbed() {
+        return nodes.hadTroubleWithin(LATELY);
     }
 
     @Override

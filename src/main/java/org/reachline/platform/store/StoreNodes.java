@@ -1,5 +1,6 @@
 package org.reachline.platform.store;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
@@ -22,6 +23,7 @@ final class StoreNodes {
     private final Supplier<List<Peer>> peers;
     private final Cache<String, Boolean> silent =
             CacheBuilder.newBuilder().expireAfterWrite(SUSPICION).build();
+    private final Stopwatch sinceTrouble = Stopwatch.createStarted();
     private StoreLayout layout = new StoreLayout(List.of());
 
     StoreNodes(Transport transport, Supplier<List<Peer>> peers) {
@@ -38,6 +40,7 @@ final class StoreNodes {
         List<Peer> now = peers.get();
         if (!layout.isOf(now)) {
             layout = new StoreLayout(now);
+            noteTrouble();
         }
         return layout;
     }
@@ -49,6 +52,15 @@ final class StoreNodes {
 
     boolean isSilent(Peer peer) {
         return silent.getIfPresent(peer.name()) != null;
+    }
+
+    /** Whether no node is known, or one has been silent, or has come or gone, within this time. */
+    synchronized boolean hadTroubleWithin(Duration time) {
+        return layout().isOf(List.of()) || sinceTrouble.elapsed().compareTo(time) < 0;
+    }
+
+    private synchronized void noteTrouble() {
+        sinceTrouble.reset().start();
     }
 
     /** Waits for what {@link #ask} has promised. */
@@ -67,6 +79,7 @@ final class StoreNodes {
                 .thenApply(reply -> Optional.of(Cbor.read(reply, replyType)))
                 .exceptionally(_ -> {
                     silent.put(node.name(), true);
+                    noteTrouble();
                     return Optional.empty();
                 });
     }

@@ -2,9 +2,11 @@ package org.reachline.cluster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,11 +39,14 @@ final class ClusterRunnerTest {
     private final List<String> withdrawn = new ArrayList<>();
     private final List<CompletableFuture<LeaderOrder.Reply>> replies = new ArrayList<>();
 
+    private Runnable onAsking = () -> {};
+
     private final Engine.TaskRequests leader = new Engine.TaskRequests() {
         @Override
         public CompletableFuture<LeaderOrder.Reply> ask(TaskSpec spec, boolean needed) {
             runs.add(spec.run());
             replies.add(new CompletableFuture<>());
+            onAsking.run();
             return replies.getLast();
         }
 
@@ -141,6 +146,23 @@ final class ClusterRunnerTest {
 
         assertThat(startInOneJob(false).answer()).isNotDone();
         assertThat(runs).hasSize(2);
+    }
+
+    @Test
+    void aGraphThatAFaultHasCostIsAskedForAgainButNotForEver() {
+        AtomicInteger asked = new AtomicInteger();
+        onAsking = () -> {
+            asked.incrementAndGet();
+            reply(false, true);
+        };
+
+        TaskRun run = new ClusterRunner(
+                        "job", leader, planner, Runnable::run, new GraphRetries(() -> true, Duration.ZERO))
+                .start(task, new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, true));
+
+        assertThat(run.answer()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(asked).hasValueGreaterThan(GraphRetries.MOST);
+        assertThat(runs).doesNotHaveDuplicates();
     }
 
     @Test

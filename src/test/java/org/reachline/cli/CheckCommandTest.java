@@ -182,6 +182,12 @@ class CheckCommandTest {
         assertThat(run.err()).startsWith("reachline: ").doesNotContain("Exception");
     }
 
+    @Test
+    void anEmptyClusterOptionSaysThatTheCheckIsLocal() {
+        assertThat(check("--cluster", "", lamp).err()).containsOnlyOnce("--cluster is empty");
+        assertThat(check(lamp).err()).doesNotContain("--cluster");
+    }
+
     private CommandRun check(Object... arguments) {
         return CommandRun.of(Stream.concat(Stream.of("check", "--data", folder.resolve("data")), Stream.of(arguments))
                 .toArray());

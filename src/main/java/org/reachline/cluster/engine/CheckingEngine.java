@@ -80,13 +80,15 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
         JobThreads.OfJob threads = jobThreads.forJob(spec.sources().areSmall(), age);
-        ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, threads.lookups(), new GraphRetries(store::isDisturbed));
+        ClusterRunner runner = new ClusterRunner(
+                spec.id(), requests, planner, threads.lookups(), new GraphRetries(store::isDisturbed));
         return new ClusterJob(spec, spent, runner, threads.steps(), jobThreads::forOverdueJob).start(age);
     }
 
     @Override
     public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
-        return new PlannedAttempt(attempt, planner::start, assignment -> explorer.start(assignment, checkpoints), store::isDisturbed);
+        return new PlannedAttempt(
+                attempt, planner::start, assignment -> explorer.start(assignment, checkpoints), store::isDisturbed);
     }
 
     @Override

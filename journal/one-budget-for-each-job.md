@@ -28,6 +28,11 @@ It still reads both models again: to hold them would double the heap of every wa
 - The search's threads had no budget at first. A task of 25,000 configurations then kept the collector busy for 90 s, with 331 full collections. With the budget there are 25.
 - A local property's formulas were copied for each configuration; see [the `fair` lines](bugs/stress-fair-lines-end-nodes.md).
 
+**A mistake on the way.** A report reads its model on the thread that has ended the job, whose work counts as cancelled by then. Once reading polled, that could interrupt the report.
+`LocalJob` now shields whatever waits for its result.
+
+**Still open.** The engines' tables for each configuration and thread are not charged to `--memory`. So 25,000 configurations in one task get no verdict in 256 MB, nor do 90,000 local properties in a heap of 400 MB. No node ends.
+
 **Tests.** `JobBudgetTest`, `BudgetedPhasesTest`, `LocalJobTest`, `ExtremePairsTest`, `KeptPlacesTest.allWhoDecodeATaskShareOneCopy`, `ClusterJobTest.anOverdueJobEndsThoughItsNodeIsTooBusyToReadItAgain`.
 
 **Cost.** A poll for each token and vertex, and a SHA-256 for each decoding. A model that needs the last twentieth of the old generation now fails, where it might have crawled to its end.

@@ -49,31 +49,34 @@ public final class LocalJob implements Job {
     private void drive(TaskRunner runner, Executor executor) {
         hadTurn = true;
         try {
-            ParsedModel parsed = read(runner);
-            JobDriver started = JobDriver.start(label, parsed, options, runner, executor);
-            var _ = result.thenRun(started::cancel);
-            var _ = started.result().thenAccept(last -> {
-                ranOutOfHeap = started.ranOutOfHeap();
-                var _ = runner.withoutRewiredModules(parsed, last).thenAccept(result::complete);
-            });
+            limitReading(runner);
+            Interruption.run(result::isDone, () -> startDriver(runner, executor));
         } catch (ModelException invalid) {
-            result.complete(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
+            end(label.unanswered(Status.INVALID, String.valueOf(invalid.getMessage())));
         } catch (RuntimeException | Error failure) {
             if (failure instanceof CancellationException && result.isDone()) {
                 return;
             }
             ranOutOfHeap = failure instanceof OutOfMemoryError;
             fail(failure);
-        }
-    }
-
-    private ParsedModel read(TaskRunner runner) {
-        limitReading(runner);
-        try {
-            return Interruption.call(result::isDone, model);
         } finally {
             read.complete(null);
         }
+    }
+
+    private void startDriver(TaskRunner runner, Executor executor) {
+        ParsedModel parsed = model.get();
+        JobDriver started = JobDriver.start(label, parsed, options, runner, executor);
+        var _ = result.thenRun(started::cancel);
+        var _ = started.result().thenAccept(last -> {
+            ranOutOfHeap = started.ranOutOfHeap();
+            var _ = runner.withoutRewiredModules(parsed, last).thenAccept(this::end);
+        });
+    }
+
+    /** What waits for the result goes on in this thread, and is not to be interrupted with the job's own work. */
+    private void end(Result last) {
+        var _ = Interruption.shielded(() -> result.complete(last));
     }
 
     /** Once the model is read, the driver watches the time limit. */
@@ -83,13 +86,13 @@ public final class LocalJob implements Job {
                     runner,
                     label.millisLeftOf(options.timeLimitMillis()) + READING_GRACE_MILLIS,
                     CompletableFuture.anyOf(read, result),
-                    () -> result.complete(label.unanswered(Status.FAILED, options.timeLimitError())));
+                    () -> end(label.unanswered(Status.FAILED, options.timeLimitError())));
         }
     }
 
     /** Ends it as failed, whatever its steps are doing. */
     public void fail(Throwable cause) {
-        result.complete(label.unanswered(Status.FAILED, Failures.describe(cause)));
+        end(label.unanswered(Status.FAILED, Failures.describe(cause)));
     }
 
     /** Tells whether its executor has found time for it. */
@@ -109,6 +112,6 @@ public final class LocalJob implements Job {
 
     @Override
     public void cancel() {
-        result.complete(label.cancelled());
+        end(label.cancelled());
     }
 }

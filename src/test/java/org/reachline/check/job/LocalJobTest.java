@@ -10,6 +10,7 @@ import org.reachline.check.Result;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.testing.Models;
 
 /** The model here takes for ever to read. */
@@ -32,6 +33,16 @@ class LocalJobTest {
         job.cancel();
 
         assertThat(threadFree).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    /** A report does so, on the thread that has ended the job. */
+    @Test
+    void whoeverGetsTheResultMayReadAModelThoughTheJobIsInterrupted() {
+        LocalJob job = begin(0);
+        CompletableFuture<?> report = job.result().thenApply(_ -> Models.parse("configuration C {}"));
+        Interruption.run(() -> true, job::cancel);
+
+        assertThat(report).succeedsWithin(Duration.ofMinutes(1));
     }
 
     private LocalJob begin(long limitMillis) {

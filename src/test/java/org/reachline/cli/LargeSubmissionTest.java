@@ -3,6 +3,7 @@ package org.reachline.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.Models;
 import org.reachline.testing.ReservedPorts;
 
 @Timeout(300)
@@ -44,12 +46,7 @@ class LargeSubmissionTest {
 
     @Test
     void aJobHasItsIdThoughTheCommandHasNoRoomToReadItsModel() throws Exception {
-        Files.writeString(
-                folder.resolve("wide.tnces"),
-                "module M { place a = 1, b  transition t : a -> b }\nconfiguration Line {\n%s}"
-                        .formatted(IntStream.range(0, 90_000)
-                                .mapToObj("instance i%d : M\n"::formatted)
-                                .collect(Collectors.joining())));
+        writeWideModel();
         try {
             CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
             CommandRun run = CommandRun.launch(
@@ -66,6 +63,39 @@ class LargeSubmissionTest {
         }
     }
 
+    @Test
+    void aRevisionKeepsItsVerdictThoughNoNodeHasRoomForTheOldModel() throws Exception {
+        writeWideModel();
+        Files.writeString(folder.resolve("small.tnces"), Models.PUSHER);
+        try {
+            CommandRun.launch(
+                            folder,
+                            "env",
+                            "REACHLINE_JAVA_OPTIONS=-Xmx400m",
+                            Main.launcher(),
+                            "cluster",
+                            "up",
+                            "--nodes=1",
+                            "--port=" + ReservedPorts.take(2),
+                            "--threads=1",
+                            "--memory=100m",
+                            "--data=cluster")
+                    .expect(0);
+            CommandRun run = CommandRun.reachline(
+                    folder,
+                    "check",
+                    "small.tnces",
+                    "--against=wide.tnces",
+                    "--new-only",
+                    "--json",
+                    "--cluster=cluster/cluster.json");
+
+            assertThat(run.expect(3).out()).contains("\"status\":\"complete\"", "\"deadlock\":true", "out of memory");
+        } finally {
+            CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        }
+    }
+
     /** A cluster that does not answer stands for one that is slower than the command. */
     @Test
     void aCheckThatWaitsForItsClusterDoesNotFillTheHeapWithModels() throws Exception {
@@ -76,6 +106,15 @@ class LargeSubmissionTest {
 
         assertThat(run.out() + run.err()).doesNotContain("OutOfMemoryError").contains("this model was not sent");
         assertThat(run.results()).hasSize(MODELS);
+    }
+
+    private void writeWideModel() throws IOException {
+        Files.writeString(
+                folder.resolve("wide.tnces"),
+                "module M { place a = 1, b  transition t : a -> b }\nconfiguration Line {\n%s}"
+                        .formatted(IntStream.range(0, 90_000)
+                                .mapToObj("instance i%d : M\n"::formatted)
+                                .collect(Collectors.joining())));
     }
 
     /** Its models have nothing in common, and take the whole heap when compressed. */

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.comparison.RevisionComparer;
@@ -17,6 +18,7 @@ import org.reachline.check.job.LocalJob;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.cluster.worker.UncomparedException;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
@@ -88,7 +90,14 @@ final class ClusterJob {
                                 earlier -> Interruption.call(
                                         cancelled::isDone,
                                         () -> RevisionComparer.add(own, earlier, sources.get(), spec.options())),
-                                steps);
+                                steps)
+                        .exceptionally(failure -> {
+                            if (cancelled.isDone()) {
+                                throw Failures.cancelled();
+                            }
+                            String cause = Failures.describe(failure);
+                            throw new UncomparedException(cause, JobEnding.of(RevisionComparer.uncompared(own, cause)));
+                        });
     }
 
     private CompletableFuture<Result> checkOld() {

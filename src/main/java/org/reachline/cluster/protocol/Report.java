@@ -2,6 +2,7 @@ package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -57,8 +58,18 @@ public sealed interface Report extends SessionMessage {
         }
     }
 
-    /** It could not drive a job, which may not be that job's doing. */
-    record DriverFailed(DriverId driver, String cause) implements OfJob {}
+    /**
+     * It could not drive a job, which may not be that job's doing.
+     *
+     * @param soFar the job's ending if it is not tried again, where that is more than a failure
+     */
+    record DriverFailed(
+            DriverId driver, String cause, @Nullable JobEnding soFar) implements OfJob {
+        @Override
+        public int cargoBytes() {
+            return soFar == null ? 0 : soFar.size();
+        }
+    }
 
     /** It was given this attempt in an earlier session. */
     record Running(AttemptSpec attempt) implements OfAttempt {

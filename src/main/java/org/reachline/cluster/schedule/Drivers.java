@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
@@ -27,6 +28,7 @@ import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.DriverId;
+import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.CheckOptions;
@@ -298,11 +300,13 @@ final class Drivers {
     }
 
     /** Takes a job from a driver that has broken down, and has it driven again unless it keeps doing that. */
-    void fail(ScheduledJob job, String cause) {
+    void fail(ScheduledJob job, String cause, @Nullable JobEnding soFar) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
         if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host, cause, environment.nowMillis())) {
             drop(job);
+        } else if (soFar != null) {
+            ledger.end(job.entry, soFar);
         } else {
             ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause);
         }

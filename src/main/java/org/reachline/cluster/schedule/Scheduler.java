@@ -370,7 +370,7 @@ public final class Scheduler {
                         .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
-            case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
+            case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }
     }

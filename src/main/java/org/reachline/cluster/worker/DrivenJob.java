@@ -65,7 +65,12 @@ final class DrivenJob implements Engine.TaskRequests {
                     ended = Optional.of(
                             failure == null
                                     ? new Report.JobEnded(id, ending)
-                                    : new Report.DriverFailed(id, Failures.describe(failure)));
+                                    : new Report.DriverFailed(
+                                            id,
+                                            Failures.describe(failure),
+                                            Failures.cause(failure) instanceof UncomparedException uncompared
+                                                    ? uncompared.ending()
+                                                    : null));
                     ended.ifPresent(reports);
                 }));
     }

@@ -61,7 +61,7 @@ public final class HeldWork {
                 });
             case LeaderOrder.RollCall(DriverId id) -> {
                 if (driver(id).isEmpty()) {
-                    reports.accept(new Report.DriverFailed(id, "its node no longer drives the job"));
+                    reports.accept(new Report.DriverFailed(id, "its node no longer drives the job", null));
                 }
             }
             case LeaderOrder.Start start -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,7 +40,7 @@ final class CheckedModel {
     private final Map<String, Integer> indexes = new LinkedHashMap<>();
     private final ListMultimap<Integer, Switch> switches = ArrayListMultimap.create();
     private final Map<Integer, NetDigests> digests = new HashMap<>();
-    private final Map<Integer, Wiring> wirings = new HashMap<>();
+    private final Supplier<Influences> influences = Suppliers.memoize(() -> new Influences(this, nets()::get));
     private final ListMultimap<String, Assumption> assumptions;
     private final Map<String, AssumedNet> assumed = new HashMap<>();
     private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
@@ -81,8 +83,21 @@ final class CheckedModel {
         return switchesFrom(configuration).filter(Switch::urgent);
     }
 
-    Wiring wiring(int configuration) {
-        return wirings.computeIfAbsent(configuration, index -> new Wiring(nets().get(index), digests(index)));
+    Stream<Switch> switchesTo(int configuration) {
+        return switchesAt(configuration).stream().filter(change -> change.target() == configuration);
+    }
+
+    /** Returns a configuration with all that some switches join to it, in either direction and through any others. */
+    Set<Integer> joinedTo(int configuration, Predicate<Switch> joins) {
+        return ImmutableSet.copyOf(Traverser.<Integer>forGraph(index -> switchesAt(index).stream()
+                        .filter(joins)
+                        .flatMap(change -> Stream.of(change.source(), change.target()))
+                        .toList())
+                .breadthFirst(configuration));
+    }
+
+    Influences influences() {
+        return influences.get();
     }
 
     NetDigests digests(int configuration) {

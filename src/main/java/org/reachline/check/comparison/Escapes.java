@@ -19,7 +19,7 @@ import org.reachline.model.Switch;
 /**
  * The urgent switches that may take paths from an obligation of one configuration. Time stops while one is open, so the obligation
  * does not see what would have come next. Each counts unless it is shown to be harmless, and a revision may have only those of the
- * old model, with the same {@link Wiring#opening}.
+ * old model, with the same {@link Influences#opening}.
  */
 final class Escapes implements Extent {
     private final Extent asked;
@@ -40,7 +40,7 @@ final class Escapes implements Extent {
                 new Escapes(
                         claim.extent(),
                         () -> side.urgentFrom(index)
-                                .map(change -> side.wiring(index).opening(change))));
+                                .map(side.influences()::opening)));
     }
 
     /**
@@ -50,18 +50,25 @@ final class Escapes implements Extent {
      * @param mayTakeUp whether a configuration that has the same obligation goes on where this one stops
      */
     static Obligation fromWatch(CheckedModel side, Obligation claim, Kind kind, IntPredicate mayTakeUp) {
-        return claim.as(kind, new Escapes(claim.extent(), new Watch(side, claim, mayTakeUp)::escapes));
+        IntPredicate goesOnIn = index -> mayTakeUp.test(index) && side.obligations().covers(claim, side.nets().get(index).name());
+        return claim.as(kind, new Escapes(claim.extent(), new Watch(side, claim, goesOnIn)::escapes));
     }
 
-    private record Watch(CheckedModel side, Obligation claim, IntPredicate mayTakeUp) {
+    /** For what a top-level property reads in one configuration. It binds wherever it asks no less. */
+    static Obligation fromTopLevel(CheckedModel side, Obligation claim, ModeReadings readings) {
+        IntPredicate goesOnIn = index -> readings.asksNoLess(side.indexOf(claim.where()), index);
+        return claim.as(Kind.WATCH, new Escapes(claim.extent(), new Watch(side, claim, goesOnIn)::escapes));
+    }
+
+    private record Watch(CheckedModel side, Obligation claim, IntPredicate goesOnIn) {
         Stream<Set<HashCode>> escapes() {
             Traverser<Integer> onward = Traverser.<Integer>forGraph(
                     index -> waysFrom(index).map(Switch::target).toList());
             return waysFrom(side.indexOf(claim.where()))
                     .filter(change -> !Streams.stream(onward.breadthFirst(change.target()))
-                            .allMatch(this::goesOnIn))
+                            .allMatch(goesOnIn::test))
                     .map(change -> Sets.union(
-                            side.wiring(change.source()).opening(change),
+                            side.influences().opening(change),
                             Set.of(inAnyOrder("keeps", takenAlong(change).map(NetDigests::digest)))));
         }
 
@@ -71,15 +78,8 @@ final class Escapes implements Extent {
         }
 
         private Stream<String> takenAlong(Switch change) {
-            Wiring wiring = side.wiring(change.source());
-            return wiring.keptBy(change)
-                    .filter(wiring.joinedTo(claim.reads().stream().map(Wiring::ownerOf))::contains);
-        }
-
-        private boolean goesOnIn(int configuration) {
-            return mayTakeUp.test(configuration)
-                    && side.obligations()
-                            .covers(claim, side.nets().get(configuration).name());
+            Set<String> watched = side.influences().wiring(change.source()).joinedTo(claim.reads().stream().map(Wiring::ownerOf));
+            return side.influences().keptBy(change).stream().filter(watched::contains);
         }
     }
 

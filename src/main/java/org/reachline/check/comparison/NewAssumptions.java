@@ -1,7 +1,5 @@
 package org.reachline.check.comparison;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
 import java.util.HashSet;
 import java.util.Objects;
@@ -10,14 +8,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.check.comparison.AssumptionReach.Part;
-import org.reachline.model.Claim;
 import org.reachline.model.Instance;
-import org.reachline.model.Property;
-import org.reachline.model.StateFormula;
-import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.Assumption;
-import org.reachline.semantics.warning.PropertyPlaces;
 
 /**
  * Finds the waivers of local properties and the {@code fair} and {@code rare} lines by which a revision rules out more paths. A
@@ -32,9 +24,6 @@ final class NewAssumptions {
     private final AssumptionReach oldReach;
     private final AssumptionReach reach;
 
-    /** The revision's own properties that the lines bear on, by their place. */
-    private final ListMultimap<String, Property> pathClaims;
-
     /** The names of the revision's properties that the old model has too, by name or by meaning. */
     private final Set<String> oldClaims = new HashSet<>();
 
@@ -42,15 +31,8 @@ final class NewAssumptions {
         this.old = old;
         this.revised = revised;
         before = Set.copyOf(old.parsed.assumptions());
-        pathClaims = Multimaps.index(
-                revised.parsed.properties().stream()
-                        .filter(one -> one.claim().scope().hasFairness()
-                                && Allowance.named(one.name()).isEmpty())
-                        .iterator(),
-                one -> Objects.requireNonNullElse(one.configuration(), Obligation.EVERYWHERE));
-        boolean acrossAllSwitches = pathClaims.containsKey(Obligation.EVERYWHERE);
-        oldReach = new AssumptionReach(old, acrossAllSwitches);
-        reach = new AssumptionReach(revised, acrossAllSwitches);
+        oldReach = new AssumptionReach(old);
+        reach = new AssumptionReach(revised);
         Set<HashCode> meanings = propertiesOf(old).map(Obligation::meaning).collect(Collectors.toSet());
         Stream.concat(propertiesOf(old), propertiesOf(revised).filter(one -> meanings.contains(one.meaning())))
                 .forEach(one -> oldClaims.add(one.name()));
@@ -97,36 +79,19 @@ final class NewAssumptions {
 
     private boolean takesNoFurtherPaths(Assumption line, String where) {
         boolean onlyChooses = revised.assumed(where).onlyChoose;
-        boolean staysInItsPart =
+        Set<HashCode> cones =
+                reach.borneOn(line, where, reach.claimsIn(where).filter(claim -> oldClaims.contains(claim.name())));
+        if (onlyChooses ? cones.isEmpty() : reach.claimsIn(where).findAny().isEmpty()) {
+            return true;
+        }
+        boolean forcesNoSwitch =
                 onlyChooses || revised.switchesAt(revised.indexOf(where)).isEmpty();
-        Part part = reach.partOf(line, where);
-        boolean isUnchanged = forerunnerOf(where).map(Set::of).orElse(old.names()).stream()
+        boolean acrossAll = reach.hasTopLevelClaim();
+        return forerunnerOf(where).map(Set::of).orElse(old.names()).stream()
                 .filter(earlier -> old.assumed(earlier).lines.containsKey(line))
-                .anyMatch(earlier -> staysInItsPart
-                        ? part.digest().equals(oldReach.partOf(line, earlier).digest())
-                        : reach.groupOf(where).equals(oldReach.groupOf(earlier)));
-        return isUnchanged
-                || Stream.of(Obligation.EVERYWHERE, where)
-                        .flatMap(place -> pathClaims.get(place).stream())
-                        .allMatch(claim ->
-                                onlyChooses && (!oldClaims.contains(claim.name()) || isApart(claim, part, where)));
-    }
-
-    /** Whether a claim cannot tell which steps a part takes. */
-    private boolean isApart(Property property, Part part, String where) {
-        Stream<StateFormula> formulas = switch (property.claim()) {
-            case Claim.Holds holds -> Stream.of(holds.formula());
-            case Claim.LeadsTo leads -> Stream.of(leads.trigger(), leads.response());
-            case Claim.Count _, Claim.Free _, Claim.Bound _ -> Stream.of();
-        };
-        return !part.touchesSwitch()
-                && formulas.flatMap(StateFormula::parts)
-                        .noneMatch(
-                                one -> one instanceof StateFormula.Deadlock || one instanceof StateFormula.ExistsNext)
-                && new PropertyPlaces(revised.model(), property)
-                        .in(revised.indexOf(where)).stream()
-                                .map(Wiring::ownerOf)
-                                .noneMatch(part.instances()::contains);
+                .anyMatch(earlier -> reach.partOf(line, where).equals(oldReach.partOf(line, earlier))
+                        && oldReach.borneOn(line, earlier, oldReach.claimsIn(earlier)).containsAll(cones)
+                        && (forcesNoSwitch || reach.groupOf(where, acrossAll).equals(oldReach.groupOf(earlier, acrossAll))));
     }
 
     /** Returns the configuration itself or the nearest of its bases, whichever the old model has. */

@@ -91,7 +91,12 @@ final class PropertyObligations {
         List<LiveSteps> sites = new ArrayList<>();
         for (int index = 0; index < side.nets().size(); index++) {
             String where = side.nets().get(index).name();
-            for (String path : places.in(index)) {
+            Set<String> reads = places.in(index);
+            if (!reads.isEmpty()) {
+                Obligation watch = obligation(Kind.WATCH, property, text, Extent.WHOLE, where, reads);
+                obligations.add(Escapes.fromTopLevel(side, watch, new ModeReadings(side, property.claim())));
+            }
+            for (String path : reads) {
                 add(Kind.PLACE_READ, property, digest(path, text), Extent.WHOLE, where, List.of(path));
             }
             if (live.isPresent() && !live.get().transitions().get(index).isEmpty()) {
@@ -179,9 +184,14 @@ final class PropertyObligations {
 
     private Obligation add(
             Kind kind, Property property, HashCode meaning, Extent extent, String where, Collection<String> reads) {
-        Finding failure = new Finding(Counterexample.Kind.PROPERTY, property.name(), null, property.configuration());
-        Obligation added = new Obligation(kind, property.name(), meaning, extent, where, reads, failure);
+        Obligation added = obligation(kind, property, meaning, extent, where, reads);
         obligations.add(added);
         return added;
+    }
+
+    private static Obligation obligation(
+            Kind kind, Property property, HashCode meaning, Extent extent, String where, Collection<String> reads) {
+        Finding failure = new Finding(Counterexample.Kind.PROPERTY, property.name(), null, property.configuration());
+        return new Obligation(kind, property.name(), meaning, extent, where, reads, failure);
     }
 }

@@ -5,15 +5,16 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.HashCode;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
-import org.reachline.model.Formula;
-import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.property.WaitCarrying;
 
@@ -32,46 +33,39 @@ final class WaitRoutes implements Obligation.Extent {
 
     private record Ends(String source, String target) {}
 
-    /** @param guard its {@link NetDigests#conjuncts}, or its {@link Wiring#opening} if it forces the wait to end */
-    private record Route(Ends ends, Set<HashCode> guard, boolean urgent) {
-        boolean isOpenOnlyWith(Route other) {
-            return guard.containsAll(other.guard);
+    /**
+     * @param guard its {@link NetDigests#conjuncts}, or its {@link Influences#opening} if it forces the wait to end
+     * @param opening its {@link Influences#opening}, which few comparisons need
+     */
+    private record Route(Ends ends, Set<HashCode> guard, Supplier<Set<HashCode>> opening, boolean urgent) {
+        boolean isOpenOnlyWith(Route other, Function<Route, Set<HashCode>> causes) {
+            return causes.apply(this).containsAll(causes.apply(other));
         }
 
-        boolean isNewBeside(SetMultimap<Ends, Route> others) {
-            return others.get(ends).stream().noneMatch(other -> isOpenOnlyWith(other) && (other.urgent || !urgent));
+        boolean isNewBeside(SetMultimap<Ends, Route> others, Function<Route, Set<HashCode>> causes) {
+            return others.get(ends).stream().noneMatch(other -> isOpenOnlyWith(other, causes) && (other.urgent || !urgent));
         }
     }
 
     WaitRoutes(CheckedModel side, Claim.LeadsTo claim, int start) {
-        configurations = ImmutableSet.copyOf(Traverser.<Integer>forGraph(index -> side.switchesAt(index).stream()
-                        .filter(change -> WaitCarrying.carries(side.model(), change, claim))
-                        .flatMap(change -> Stream.of(change.source(), change.target()))
-                        .toList())
-                .breadthFirst(start));
+        configurations = side.joinedTo(start, change -> WaitCarrying.carries(side.model(), change, claim));
+        ModeReadings readings = new ModeReadings(side, claim);
         for (int index : configurations) {
             NetDigests digests = side.digests(index);
             String name = side.nets().get(index).name();
             names.add(name);
             responses.add(digests.of(claim.response()));
             for (Switch change : side.switchesAt(index)) {
-                if (change.source() == index && mayMeetWait(side, change, claim)) {
+                if (change.source() == index && !readings.meetsNoWait(change)) {
                     Ends ends = new Ends(name, side.nets().get(change.target()).name());
                     boolean carries = WaitCarrying.carries(side.model(), change, claim);
                     Set<HashCode> guard = change.urgent() && !carries
-                            ? side.wiring(index).opening(change)
+                            ? side.influences().opening(change)
                             : digests.conjuncts(change.guard());
-                    (carries ? carrying : ending).put(ends, new Route(ends, guard, change.urgent()));
+(carries ? carrying : ending).put(ends, new Route(ends, guard, () -> side.influences().opening(change), change.urgent()));
                 }
             }
         }
-    }
-
-    /** A switch whose guard includes the response opens only when nothing waits. */
-    private static boolean mayMeetWait(CheckedModel side, Switch change, Claim.LeadsTo claim) {
-        NetDigests digests = side.digests(change.source());
-        return !(claim.response() instanceof StateFormula.Marking(List<Formula> formulas)
-                && digests.conjuncts(change.guard()).containsAll(digests.conjuncts(formulas.get(change.source()))));
     }
 
     Set<Integer> configurations() {
@@ -81,25 +75,28 @@ final class WaitRoutes implements Obligation.Extent {
     @Override
     public boolean covers(Obligation.Extent other) {
         return other instanceof WaitRoutes old
-                && answers.computeIfAbsent(old, _ -> {
-                    Stream<Route> newEndings = ending.values().stream().filter(route -> route.isNewBeside(old.ending));
-                    Set<String> diverted = divertedFrom(old);
-                    return diverted.isEmpty()
-                            ? newEndings.noneMatch(old::mustBeLeftBy)
-                            : newEndings.findAny().isEmpty()
-                                    && old.responses.containsAll(responses)
-                                    && ending.values().stream()
-                                            .noneMatch(route -> route.urgent && diverted.contains(route.ends.source));
-                });
+                && answers.computeIfAbsent(old, _ -> !hasNewEnding(old) && !mayBeLedToUrgentEnding(old));
+    }
+
+    private boolean hasNewEnding(WaitRoutes old) {
+        Stream<Route> newEndings = ending.values().stream().filter(route -> route.isNewBeside(old.ending, Route::guard));
+        return divertedFrom(old, Route::guard).isEmpty()
+                ? newEndings.anyMatch(old::mustBeLeftBy)
+                : newEndings.findAny().isPresent() || !old.responses.containsAll(responses);
+    }
+
+    private boolean mayBeLedToUrgentEnding(WaitRoutes old) {
+        List<String> sources = ending.values().stream().filter(Route::urgent).map(route -> route.ends.source).toList();
+        return !sources.isEmpty() && !Collections.disjoint(divertedFrom(old, route -> route.opening.get()), sources);
     }
 
     /** Returns the configurations that a wait can reach once it has lost a way that carried it, or has had to take a new one. */
-    private Set<String> divertedFrom(WaitRoutes old) {
+    private Set<String> divertedFrom(WaitRoutes old, Function<Route, Set<HashCode>> causes) {
         Stream<String> stranded = old.carrying.values().stream()
-                .filter(way -> carrying.get(way.ends).stream().noneMatch(way::isOpenOnlyWith))
+                .filter(way -> carrying.get(way.ends).stream().noneMatch(own -> way.isOpenOnlyWith(own, causes)))
                 .map(way -> way.ends.source);
         Stream<String> forced = carrying.values().stream()
-                .filter(way -> old.mustBeLeftBy(way) && way.isNewBeside(old.carrying))
+                .filter(way -> old.mustBeLeftBy(way) && way.isNewBeside(old.carrying, causes))
                 .map(way -> way.ends.target);
         SetMultimap<String, String> targets = HashMultimap.create();
         carrying.keySet().forEach(ends -> targets.put(ends.source, ends.target));

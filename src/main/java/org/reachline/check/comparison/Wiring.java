@@ -4,7 +4,6 @@ import static org.reachline.check.comparison.NetDigests.digest;
 import static org.reachline.check.comparison.NetDigests.inAnyOrder;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
@@ -20,10 +19,9 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 
-/** Which top-level instances of one configuration read which, with digests that show any edit of them. Immutable. */
+/** The part of {@link Influences} within one configuration: which top-level instances read which, and their digests. Immutable. */
 final class Wiring {
     private final Configuration net;
-    private final NetDigests digests;
     private final Map<String, HashCode> contents = new HashMap<>();
 
     /** Each edge leads from an instance to one whose conditions or events it reads. */
@@ -32,7 +30,6 @@ final class Wiring {
 
     Wiring(Configuration net, NetDigests digests) {
         this.net = net;
-        this.digests = digests;
         net.places().forEach(place -> add(place.name(), digest("tokens " + place.tokens())));
         for (Transition transition : net.transitions()) {
             add(transition.name(), digests.ofRule(transition));
@@ -61,12 +58,20 @@ final class Wiring {
         return ownerOf(net.places().get(place).name());
     }
 
-    Stream<String> readBy(Switch change) {
-        return change.guard().places().map(this::ownerOfPlace).distinct();
+    Set<String> instances() {
+        return reads.nodes();
     }
 
-    Stream<String> keptBy(Switch change) {
-        return change.kept().stream().map(kept -> ownerOfPlace(kept.source())).distinct();
+    Set<String> readBy(String instance) {
+        return reads.successors(instance);
+    }
+
+    Set<String> readBy(Switch change) {
+        return change.guard().places().map(this::ownerOfPlace).collect(Collectors.toSet());
+    }
+
+    Set<String> keptBy(Switch change) {
+        return change.kept().stream().map(kept -> ownerOfPlace(kept.source())).collect(Collectors.toSet());
     }
 
     /** Returns some instances with all that signals join to them, in either direction and through any others. */
@@ -77,22 +82,5 @@ final class Wiring {
 
     HashCode digestOf(Set<String> instances) {
         return inAnyOrder("instances", instances.stream().map(contents::get));
-    }
-
-    HashCode digestOfAll() {
-        return digestOf(contents.keySet());
-    }
-
-    /**
-     * Returns all that decides when a switch opens: the parts of its guard, and the instances that it reads, also through others.
-     * A switch that has all of another's opens only when that one does.
-     */
-    Set<HashCode> opening(Switch change) {
-        Iterable<String> causes =
-                Traverser.forGraph(reads).breadthFirst(readBy(change).toList());
-        return Stream.concat(
-                        digests.conjuncts(change.guard()).stream(),
-                        Streams.stream(causes).map(contents::get))
-                .collect(Collectors.toSet());
     }
 }

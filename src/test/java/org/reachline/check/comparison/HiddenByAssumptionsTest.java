@@ -102,6 +102,79 @@ final class HiddenByAssumptionsTest {
                 .isEqualTo(Verdict.NOTHING_NEW);
     }
 
+    @Test
+    void aNewModeMayTakeOverAnInstanceWithItsFairLine() {
+        String fair = GRIPPER + "configuration Day { instance gripper : Gripper  %s }  initial Day  fair gripper.grip  %s ";
+        String claim = "property grips : gripper.trying leads to gripper.done";
+        for (String old : List.of(fair.formatted(claim, ""), fair.formatted("", claim))) {
+            for (String way : List.of("when gripper.done", "keep all", "keep all  switch dawn : Night -> Day keep all")) {
+                String revised = old + "configuration Night extends Day { }  switch dusk : Day -> Night " + way;
+
+                assertThat(verdict(old, revised)).as(revised).isEqualTo(Verdict.NOTHING_NEW);
+            }
+        }
+    }
+
+    @Test
+    void aFairLineDoesNotBindAModeInWhichNothingWaits() {
+        String old = GRIPPER + """
+                module Hand { place ready = 1  transition work : ready[7, 7] -> ready }
+                configuration Auto { instance gripper : Gripper }  configuration Manual { instance hand : Hand }
+                switch over : Auto -> Manual  switch resume : Manual -> Auto when hand.ready  initial Auto
+                fair gripper.grip  property grips : gripper.trying leads to not gripper.trying
+                """;
+
+        assertThat(verdict(old, old.replace("7, 7", "6, 6"))).isEqualTo(Verdict.NOTHING_NEW);
+    }
+
+    @Test
+    void anEditInAnEarlierModeMayNotStartARetryThatALineRulesOut() {
+        String old = """
+                module Gripper { input condition worn  place idle = 1, trying  transition ask : idle[1, 1] -> trying
+                  transition grip : trying[1, 1] -> idle  transition slip : trying[1, 1] -> trying when worn }
+                module Pad { input condition hot  output condition worn = bald  place good = 1, bald
+                  transition wear : good -> bald when hot }
+                module Oven { output condition hot = heat  place heat = 0, fan = 1  transition turn : fan[1, 1] -> fan }
+                configuration Warm { instance pad : Pad  instance oven : Oven  connect oven.hot -> pad.hot }
+                configuration Run { instance pad : Pad  instance gripper : Gripper  connect pad.worn -> gripper.worn
+                  property grips : gripper.trying leads to gripper.idle }
+                switch go : Warm -> Run keep pad  initial Warm
+                """;
+        String hot = old.replace("heat = 0", "heat = 1");
+
+        assertThat(verdict(old, hot)).isEqualTo(Verdict.NEW);
+        assertThat(verdict(old + "fair gripper.grip", hot + "fair gripper.grip")).isEqualTo(Verdict.UNSURE);
+    }
+
+    @Test
+    void aLineMayNotHideARestartThatALocalWaitCarriesOver() {
+        String old = """
+                module Order { input event served  place open = 1, done  transition close : open -> done on served
+                  transition next : done[1, 1] -> open }
+                module Press { output event served = stroke  place busy = 1  transition stroke : busy[3, 3] -> busy }
+                module Guard { place ok = 1, off, tripped  anytime transition knock : ok[1, inf] -> off }
+                configuration A { instance order : Order  instance press : Press  instance guard : Guard
+                  connect press.served -> order.served  property ends : order.open leads to order.done }
+                switch restart : A -> A when guard.tripped keep order  initial A
+                """;
+        String tripping = old.replace("-> off", "-> tripped");
+
+        assertThat(verdict(old, tripping)).isEqualTo(Verdict.NEW);
+        assertThat(verdict(old + "rare guard.knock", tripping + "rare guard.knock")).isEqualTo(Verdict.UNSURE);
+    }
+
+    @Test
+    void aLineMayNotHideEndlessSwitchingThatKeepsAll() {
+        String old = GRIPPER + """
+                configuration Day { instance gripper : Gripper }  initial Day
+                property grips : AG (gripper.trying implies AF gripper.done)
+                """;
+        String idling = old + "switch idle : Day -> Day when gripper.trying keep all ";
+
+        assertThat(verdict(old, idling)).isEqualTo(Verdict.NEW);
+        assertThat(verdict(old + "fair gripper.grip", idling + "fair gripper.grip")).isEqualTo(Verdict.UNSURE);
+    }
+
     private Verdict verdict(String old, String revised) {
         try (RevisionGate gate = new RevisionGate(folder)) {
             return gate.verdict(old, revised);

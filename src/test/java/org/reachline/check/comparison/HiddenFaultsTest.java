@@ -3,6 +3,7 @@ package org.reachline.check.comparison;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,6 +123,99 @@ final class HiddenFaultsTest {
             Edit.adding(Member.Connection.class, "#base", "connect key.set -> press.muted"),
             Edit.adding(Member.Disconnection.class, "#heir", "disconnect key.set -> press.armed"),
             Edit.adding(Member.Removal.class, "#heir", "remove key"));
+
+    /** The selector is set in the first mode, and kept from there on. So far it never reaches A in {@code bypass}. */
+    private static final String SELECTED = """
+            module Press { place idle = 1, busy, done, stuck  transition start : idle[1, 1] -> busy
+              transition finish : busy[STROKE, STROKE] -> done  transition clear : done[1, 1] -> idle  #press
+            }
+            module Key { output condition turned = up  place up = 0 }
+            module Selector { input condition key  place unset = 1, normal, bypass
+              transition plain : unset -> normal when not key  transition other : unset -> bypass }
+            module Guard { place ok = 1, tripped, off, worn = 0  transition drift : ok[2, 2] -> tripped when worn
+              anytime transition ack : ok[1, inf] -> off  anytime transition knock : ok[1, inf] -> off  LINE }
+            module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
+            configuration Setup { instance key : Key  instance sel : Selector  connect key.turned -> sel.key  instance lamp : Lamp }
+            configuration Via { instance sel : Selector  instance lamp : Lamp }
+            configuration B extends Via { instance press : Press }
+            configuration A extends B { instance guard : Guard  #base
+            }
+            configuration C extends A { }
+            switch go : Setup -> Via when sel.normal or (key.up and sel.bypass) keep sel
+            switch enter : Via -> A keep sel
+            initial Setup  #top
+            """;
+
+    private static final String JAM = "transition jam : busy[3, 3] -> stuck #press";
+    private static final String ESCAPE =
+            "urgent switch close : A -> B when sel.bypass keep all  switch service : Setup -> B";
+    private static final String DETOUR = "urgent switch close : A -> C when sel.bypass and press.busy keep press"
+            + "  urgent switch drop : C -> B  switch service : Setup -> C";
+    private static final String RESTART = "switch restart : A -> A when guard.tripped";
+
+    /** A fault, with where its claim stands, and the old switches that may come to hide it. */
+    private record Trap(String marker, String switches, Fault fault) {}
+
+    private static final List<Trap> TRAPS = List.of(
+            new Trap("#base", ESCAPE, new Fault("invariant rule : not press.stuck", "#press", JAM)),
+            new Trap("#base", ESCAPE, new Fault("property rule : live press.finish", "#press", JAM)),
+            new Trap("#base", ESCAPE, new Fault("property rule : AG EF press.idle", "#press", JAM)),
+            new Trap("#base", ESCAPE, new Fault("property rule : press.busy leads to press.done", "#press", JAM)),
+            new Trap("#base", DETOUR, new Fault("property rule : press.busy leads to press.done", "#press", JAM)),
+            new Trap("#top", ESCAPE, new Fault("property rule : AG (in A implies not press.stuck)", "#press", JAM)),
+            new Trap("#top", ESCAPE, new Fault("property rule : in A and press.busy leads to press.done", "#press", JAM)),
+            new Trap("#top", RESTART, endlessRestart("press.busy leads to press.done")),
+            new Trap("#top", RESTART, endlessRestart("AG (press.busy implies AF press.done)")),
+            new Trap("#top", RESTART, endlessRestart("AG (press.busy implies A[not press.stuck U press.done])")),
+            new Trap("#top", RESTART, endlessRestart("not EF (press.busy and EG not press.done)")));
+
+    /** One for each way in which a part of a model can influence another. */
+    private static final List<Edit> DISTANT_EDITS = List.of(
+            new Edit(Member.Place.class, "up = 0", "up = 1"),
+            new Edit(Member.Transition.class, "unset -> normal", "unset -> normal + bypass"),
+            new Edit(Declaration.Switch.class, "when sel.normal", "when sel.bypass"),
+            new Edit(Declaration.Switch.class, "Via -> A keep sel", "Via -> A"),
+            new Edit(Declaration.Switch.class, "switch enter : Via -> A", "switch enter : Setup -> A when sel.bypass"),
+            Edit.adding(Declaration.Switch.class, "switch service", "urgent switch leave : A -> B keep all"),
+            new Edit(Member.Transition.class, "(?s)transition sag[^\n]*?tripped(.*)worn = 0", "$1worn = 1"),
+            new Edit(Member.Transition.class, "(?s)transition sag[^\n]*?tripped(.*knock.*?)off", "$1tripped"));
+
+    private static Fault endlessRestart(String formula) {
+        return new Fault("property rule : " + formula, "place ok", "transition sag : off[1, 1] -> tripped  place ok");
+    }
+
+    @Test
+    void noEditFarFromAFaultHidesIt(@TempDir Path folder) {
+        Set<Trap> sprung = new HashSet<>();
+        List<String> passed = new ArrayList<>();
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            for (int seed = 0; seed < SEEDS; seed++) {
+                Trap trap = TRAPS.get(seed % TRAPS.size());
+                String old = SELECTED.replace("STROKE", Integer.toString(new SplittableRandom(seed).nextInt(3, 5)))
+                        .replace("LINE", List.of("fair ack", "rare knock", "").get(seed / TRAPS.size() % 3))
+                        .replace("#top", trap.switches() + " #top")
+                        .replace(trap.marker(), trap.fault().claim());
+                String broken = old.replace(trap.fault().from(), trap.fault().to());
+                assertThat(Findings.of(gate.check(old))).as(old).isEmpty();
+                assertThat(gate.verdict(old, broken)).as(broken).isEqualTo(Verdict.NEW);
+                assertThat(gate.verdict(old, old.replace("lit[2, 2]", "lit[1, 1]")))
+                        .as("a faster lamp in%n%s", old)
+                        .isEqualTo(Verdict.NOTHING_NEW);
+
+                for (Edit edit : DISTANT_EDITS) {
+                    String revised = broken.replaceFirst(edit.from(), edit.to());
+                    if (gate.verdict(old, revised) == Verdict.NOTHING_NEW) {
+                        passed.add("seed %s: %s hides from %s".formatted(seed, edit.to(), trap.fault().claim()));
+                    }
+                    if (Findings.of(gate.check(revised)).isEmpty()) {
+                        sprung.add(trap);
+                    }
+                }
+            }
+        }
+        assertThat(passed).isEmpty();
+        assertThat(sprung).as("the faults that some edit hid from a plain check").containsAll(TRAPS);
+    }
 
     @Test
     void noEditHidesAFault(@TempDir Path folder) {

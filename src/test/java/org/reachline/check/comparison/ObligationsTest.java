@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.RevisionComparison.Growth;
 import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.testing.KnownIssue;
 
 /** A revision passes if each of the old model's claims is still checked in its context, and only then. */
 final class ObligationsTest {
@@ -206,6 +207,26 @@ final class ObligationsTest {
         expect(old, old + "configuration B extends A { }  urgent switch go : A -> B when press.busy keep all", told);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            AG not eye.seen                    | ''         | true
+            in A implies AG not eye.seen       | ''         | true
+            AG (in A implies not eye.seen)     | ''         | false
+            AG not eye.seen                    | remove eye | false
+            """)
+    void anUrgentSwitchMayLeadOnlyToWhereATopLevelPropertyAsksNoLess(String formula, String members, boolean passes) {
+        String old = PRESS.formatted("place stuck  output condition jammed = stuck") + """
+                module Eye { input condition jam  place blind = 1, seen  transition see : blind -> seen when jam }
+                configuration A { instance press : Press(3)  instance eye : Eye  connect press.jammed -> eye.jam }
+                initial A  property sound :
+                """ + formula;
+
+        expect(
+                old,
+                old + " configuration B extends A { " + members + " }  urgent switch go : A -> B when press.busy keep all",
+                passes ? null : UNWATCHED.formatted("sound", "A"));
+    }
+
     @Test
     void anOldUrgentSwitchMayNotGainACause() {
         String text = PRESS.formatted("") + """
@@ -349,6 +370,21 @@ final class ObligationsTest {
         assertThat(against(old, text.formatted("A", "s0", 3, "s1", 9)).grown()).isEmpty();
         assertThat(gate.verdict(old, text.formatted("A", "s1", 9, "s2", 3))).isEqualTo(Verdict.NEW);
         assertThat(gate.verdict(old, text.formatted("B", "s1", 9, "s2", 3))).isEqualTo(Verdict.NEW);
+    }
+
+    @Test
+    @KnownIssue(because = "names are paired only if nothing else differs", failsWith = "the findings called new")
+    void anOldFindingIsNotNewAfterARenameWithAnEditElsewhere() {
+        String text = QUICK + """
+                configuration A { instance press : Press(%d) }  configuration B { instance %s : Press(9) }
+                switch go : A -> B  initial A
+                """;
+
+        assertThat(against(text.formatted(3, "worn"), text.formatted(3, "spare")).fresh()).isEmpty();
+        assertThat(against(text.formatted(3, "worn"), text.formatted(2, "worn")).fresh()).isEmpty();
+        assertThat(against(text.formatted(3, "worn"), text.formatted(2, "spare")).fresh())
+                .as("the findings called new")
+                .isEmpty();
     }
 
     @Test

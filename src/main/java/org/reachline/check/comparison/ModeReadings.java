@@ -1,0 +1,99 @@
+package org.reachline.check.comparison;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.reachline.model.Claim;
+import org.reachline.model.Formula;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
+
+/**
+ * What one claim says in each configuration. That differs if it has an {@code in}, or names what a configuration lacks. The answers
+ * go by the form of its formulas, and err towards "it may matter".
+ */
+record ModeReadings(CheckedModel side, Claim claim) {
+    Stream<StateFormula> formulas() {
+        return switch (claim) {
+            case Claim.Holds holds -> Stream.of(holds.formula());
+            case Claim.LeadsTo leads -> Stream.of(leads.trigger(), leads.response());
+            case Claim.Count _, Claim.Free _, Claim.Bound _ -> Stream.of();
+        };
+    }
+
+    /** Whether a formula has a path operator that goes over switches, and so counts each as a move. */
+    boolean seesEverySwitch() {
+        return !claim.scope().isLocal()
+                && !formulas().allMatch(one -> one instanceof StateFormula.Marking || one instanceof StateFormula.Fires);
+    }
+
+    /** Whether a switch opens only when nothing waits, since the response always holds in its source, or is part of its guard. */
+    boolean meetsNoWait(Switch change) {
+        NetDigests digests = side.digests(change.source());
+        return responseIn(change.source())
+                .anyMatch(response -> isAlways(true, response)
+                        || digests.conjuncts(change.guard()).containsAll(digests.conjuncts(response)));
+    }
+
+    boolean endsEveryWait(int configuration) {
+        return responseIn(configuration).anyMatch(response -> isAlways(true, response));
+    }
+
+    private Stream<Formula> responseIn(int configuration) {
+        return claim instanceof Claim.LeadsTo leads && leads.response() instanceof StateFormula.Marking(var formulas)
+                ? Stream.of(formulas.get(configuration))
+                : Stream.of();
+    }
+
+    /** Whether a top-level claim gains nothing if a marking is reached in the target, rather than in the source. */
+    boolean asksNoLess(int source, int target) {
+        Move move = new Move(side, source, target);
+        return claim instanceof Claim.LeadsTo leads
+                ? move.cannotMake(false, leads.trigger()) && move.cannotMake(true, leads.response())
+                : formulas().allMatch(formula -> move.cannotMakeAtStart(true, formula));
+    }
+
+    /** Tells whether going from the source to the target can give a formula a value that it did not have. */
+    private record Move(CheckedModel side, int source, int target) {
+        /** What stands under no path operator is read in the initial state alone. */
+        boolean cannotMakeAtStart(boolean value, StateFormula formula) {
+            return switch (formula) {
+                case StateFormula.Marking _ -> true;
+                case StateFormula.Not(StateFormula operand) -> cannotMakeAtStart(!value, operand);
+                case StateFormula.And(var operands) -> operands.stream().allMatch(one -> cannotMakeAtStart(value, one));
+                default -> cannotMake(value, formula);
+            };
+        }
+
+        boolean cannotMake(boolean value, StateFormula formula) {
+            return switch (formula) {
+                case StateFormula.Marking(List<Formula> formulas) ->
+                    isAlways(value, formulas.get(source)) || isAlways(!value, formulas.get(target)) || isAlike(formula);
+                case StateFormula.Fires _, StateFormula.Deadlock _ -> isAlike(formula);
+                case StateFormula.Not(StateFormula operand) -> cannotMake(!value, operand);
+                case StateFormula.And(var operands) -> operands.stream().allMatch(one -> cannotMake(value, one));
+                case StateFormula.ExistsNext(StateFormula operand) -> cannotMake(value, operand);
+                case StateFormula.ExistsUntil(var through, var goal) -> cannotMake(value, through) && cannotMake(value, goal);
+                case StateFormula.AllUntil(var through, var goal) -> cannotMake(value, through) && cannotMake(value, goal);
+            };
+        }
+
+        private boolean isAlike(StateFormula formula) {
+            return side.digests(source).of(formula).equals(side.digests(target).of(formula));
+        }
+    }
+
+    private static boolean isAlways(boolean value, Formula formula) {
+        return switch (formula) {
+            case Formula.Not(Formula operand) -> isAlways(!value, operand);
+            case Formula.And(List<Formula> operands) -> areAlways(value, operands, value);
+            case Formula.Or(List<Formula> operands) -> areAlways(value, operands, !value);
+            case Formula.Comparison _ -> formula.places().findAny().isEmpty() && formula.holds(new int[0]) == value;
+        };
+    }
+
+    private static boolean areAlways(boolean value, List<Formula> operands, boolean needsAll) {
+        return needsAll
+                ? operands.stream().allMatch(operand -> isAlways(value, operand))
+                : operands.stream().anyMatch(operand -> isAlways(value, operand));
+    }
+}

@@ -37,10 +37,7 @@ final class Escapes implements Extent {
         int index = side.indexOf(claim.where());
         return claim.as(
                 Kind.PATHS,
-                new Escapes(
-                        claim.extent(),
-                        () -> side.urgentFrom(index)
-                                .map(side.influences()::opening)));
+                new Escapes(claim.extent(), () -> side.urgentFrom(index).map(side.influences()::opening)));
     }
 
     /**
@@ -50,7 +47,8 @@ final class Escapes implements Extent {
      * @param mayTakeUp whether a configuration that has the same obligation goes on where this one stops
      */
     static Obligation fromWatch(CheckedModel side, Obligation claim, Kind kind, IntPredicate mayTakeUp) {
-        IntPredicate goesOnIn = index -> mayTakeUp.test(index) && side.obligations().covers(claim, side.nets().get(index).name());
+        IntPredicate goesOnIn = index -> mayTakeUp.test(index)
+                && side.obligations().covers(claim, side.nets().get(index).name());
         return claim.as(kind, new Escapes(claim.extent(), new Watch(side, claim, goesOnIn)::escapes));
     }
 
@@ -78,8 +76,9 @@ final class Escapes implements Extent {
         }
 
         private Stream<String> takenAlong(Switch change) {
-            Set<String> watched = side.influences().wiring(change.source()).joinedTo(claim.reads().stream().map(Wiring::ownerOf));
-            return side.influences().keptBy(change).stream().filter(watched::contains);
+            Wiring wiring = side.influences().wiring(change.source());
+            Set<Wiring.Part> watched = wiring.partsAlong(claim.reads());
+            return side.influences().keptBy(change).stream().filter(kept -> watched.contains(wiring.partOf(kept)));
         }
     }
 

@@ -31,6 +31,7 @@ final class Influences {
     private final IdentityHashMap<Switch, Set<String>> kept = new IdentityHashMap<>();
     private final Map<Node, List<Node>> causes = new HashMap<>();
     private final Map<Node, HashCode> contents = new HashMap<>();
+    private final Map<Node, HashCode> placed = new HashMap<>();
     private final Map<Node, HashCode> histories = new HashMap<>();
 
     sealed interface Node {
@@ -75,7 +76,8 @@ final class Influences {
     /** Returns some nodes with all that can influence them, also through others. */
     Set<Node> cone(Stream<Node> effects) {
         return ImmutableSet.copyOf(Traverser.<Node>forGraph(node -> {
-                    List<Node> direct = causes.computeIfAbsent(node, _ -> directCauses(node).toList());
+                    List<Node> direct =
+                            causes.computeIfAbsent(node, _ -> directCauses(node).toList());
                     JobBudget.spend(1 + direct.size());
                     return direct;
                 })
@@ -102,7 +104,7 @@ final class Influences {
 
     private HashCode content(Node node) {
         return switch (node) {
-            case Site site -> wiring(site.configuration).digestOf(Set.of(site.instance));
+            case Site site -> wiring(site.configuration).digestOf(site.instance);
             case Time _ -> digest("time");
             case Entry _ -> digest("entry");
             case Change one -> {
@@ -114,7 +116,11 @@ final class Influences {
                                 "keeps",
                                 change.kept().stream()
                                         .map(place -> digest(place.keepsClock() + " "
-                                                + side.nets().get(change.source()).places().get(place.source()).name()))));
+                                                + side.nets()
+                                                        .get(change.source())
+                                                        .places()
+                                                        .get(place.source())
+                                                        .name()))));
             }
         };
     }
@@ -122,12 +128,15 @@ final class Influences {
     /** Shows any edit within a cone. One that lies in a single configuration is equal to its copy in another. */
     HashCode digestOf(Set<Node> cone) {
         boolean named = cone.stream().map(Node::configuration).distinct().count() > 1;
-        return inAnyOrder(
-                "cone",
-                cone.stream()
-                        .map(node -> digest(
-                                named ? nameOf(node.configuration()) : "",
-                                contents.computeIfAbsent(node, this::content))));
+        return inAnyOrder("cone", cone.stream().map(named ? this::placedContent : this::knownContent));
+    }
+
+    private HashCode placedContent(Node node) {
+        return placed.computeIfAbsent(node, _ -> digest(nameOf(node.configuration()), knownContent(node)));
+    }
+
+    private HashCode knownContent(Node node) {
+        return contents.computeIfAbsent(node, this::content);
     }
 
     /**

@@ -6,6 +6,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
+import org.reachline.property.WaitCarrying;
 
 /**
  * What one claim says in each configuration. That differs if it has an {@code in}, or names what a configuration lacks. The answers
@@ -23,7 +24,8 @@ record ModeReadings(CheckedModel side, Claim claim) {
     /** Whether a formula has a path operator that goes over switches, and so counts each as a move. */
     boolean seesEverySwitch() {
         return !claim.scope().isLocal()
-                && !formulas().allMatch(one -> one instanceof StateFormula.Marking || one instanceof StateFormula.Fires);
+                && !formulas()
+                        .allMatch(one -> one instanceof StateFormula.Marking || one instanceof StateFormula.Fires);
     }
 
     /** Whether a switch opens only when nothing waits, since the response always holds in its source, or is part of its guard. */
@@ -34,8 +36,14 @@ record ModeReadings(CheckedModel side, Claim claim) {
                         || digests.conjuncts(change.guard()).containsAll(digests.conjuncts(response)));
     }
 
-    boolean endsEveryWait(int configuration) {
-        return responseIn(configuration).anyMatch(response -> isAlways(true, response));
+    /** Whether the claim may still be open on a path that has taken a switch. */
+    boolean follows(Switch change) {
+        boolean carries = !claim.scope().isLocal()
+                || (claim instanceof Claim.LeadsTo leads && WaitCarrying.carries(side.model(), change, leads));
+        return seesEverySwitch()
+                || (carries
+                        && !meetsNoWait(change)
+                        && responseIn(change.target()).noneMatch(response -> isAlways(true, response)));
     }
 
     private Stream<Formula> responseIn(int configuration) {
@@ -72,8 +80,10 @@ record ModeReadings(CheckedModel side, Claim claim) {
                 case StateFormula.Not(StateFormula operand) -> cannotMake(!value, operand);
                 case StateFormula.And(var operands) -> operands.stream().allMatch(one -> cannotMake(value, one));
                 case StateFormula.ExistsNext(StateFormula operand) -> cannotMake(value, operand);
-                case StateFormula.ExistsUntil(var through, var goal) -> cannotMake(value, through) && cannotMake(value, goal);
-                case StateFormula.AllUntil(var through, var goal) -> cannotMake(value, through) && cannotMake(value, goal);
+                case StateFormula.ExistsUntil(var through, var goal) ->
+                    cannotMake(value, through) && cannotMake(value, goal);
+                case StateFormula.AllUntil(var through, var goal) ->
+                    cannotMake(value, through) && cannotMake(value, goal);
             };
         }
 

@@ -31,8 +31,8 @@ final class NewAssumptions {
         this.old = old;
         this.revised = revised;
         before = Set.copyOf(old.parsed.assumptions());
-        oldReach = new AssumptionReach(old);
-        reach = new AssumptionReach(revised);
+        oldReach = new AssumptionReach(old, _ -> true);
+        reach = new AssumptionReach(revised, claim -> oldClaims.contains(claim.name()));
         Set<HashCode> meanings = propertiesOf(old).map(Obligation::meaning).collect(Collectors.toSet());
         Stream.concat(propertiesOf(old), propertiesOf(revised).filter(one -> meanings.contains(one.meaning())))
                 .forEach(one -> oldClaims.add(one.name()));
@@ -79,8 +79,7 @@ final class NewAssumptions {
 
     private boolean takesNoFurtherPaths(Assumption line, String where) {
         boolean onlyChooses = revised.assumed(where).onlyChoose;
-        Set<HashCode> cones =
-                reach.borneOn(line, where, reach.claimsIn(where).filter(claim -> oldClaims.contains(claim.name())));
+        Set<HashCode> cones = reach.borneOn(line, where);
         if (onlyChooses ? cones.isEmpty() : reach.claimsIn(where).findAny().isEmpty()) {
             return true;
         }
@@ -89,9 +88,10 @@ final class NewAssumptions {
         boolean acrossAll = reach.hasTopLevelClaim();
         return forerunnerOf(where).map(Set::of).orElse(old.names()).stream()
                 .filter(earlier -> old.assumed(earlier).lines.containsKey(line))
-                .anyMatch(earlier -> reach.partOf(line, where).equals(oldReach.partOf(line, earlier))
-                        && oldReach.borneOn(line, earlier, oldReach.claimsIn(earlier)).containsAll(cones)
-                        && (forcesNoSwitch || reach.groupOf(where, acrossAll).equals(oldReach.groupOf(earlier, acrossAll))));
+                .anyMatch(earlier -> reach.partOf(line, where).digest.equals(oldReach.partOf(line, earlier).digest)
+                        && oldReach.borneOn(line, earlier).containsAll(cones)
+                        && (forcesNoSwitch
+                                || reach.groupOf(where, acrossAll).equals(oldReach.groupOf(earlier, acrossAll))));
     }
 
     /** Returns the configuration itself or the nearest of its bases, whichever the old model has. */

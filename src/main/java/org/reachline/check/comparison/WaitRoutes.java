@@ -43,7 +43,8 @@ final class WaitRoutes implements Obligation.Extent {
         }
 
         boolean isNewBeside(SetMultimap<Ends, Route> others, Function<Route, Set<HashCode>> causes) {
-            return others.get(ends).stream().noneMatch(other -> isOpenOnlyWith(other, causes) && (other.urgent || !urgent));
+            return others.get(ends).stream()
+                    .noneMatch(other -> isOpenOnlyWith(other, causes) && (other.urgent || !urgent));
         }
     }
 
@@ -62,7 +63,11 @@ final class WaitRoutes implements Obligation.Extent {
                     Set<HashCode> guard = change.urgent() && !carries
                             ? side.influences().opening(change)
                             : digests.conjuncts(change.guard());
-(carries ? carrying : ending).put(ends, new Route(ends, guard, () -> side.influences().opening(change), change.urgent()));
+                    (carries ? carrying : ending)
+                            .put(
+                                    ends,
+                                    new Route(
+                                            ends, guard, () -> side.influences().opening(change), change.urgent()));
                 }
             }
         }
@@ -79,14 +84,18 @@ final class WaitRoutes implements Obligation.Extent {
     }
 
     private boolean hasNewEnding(WaitRoutes old) {
-        Stream<Route> newEndings = ending.values().stream().filter(route -> route.isNewBeside(old.ending, Route::guard));
+        Stream<Route> newEndings =
+                ending.values().stream().filter(route -> route.isNewBeside(old.ending, Route::guard));
         return divertedFrom(old, Route::guard).isEmpty()
                 ? newEndings.anyMatch(old::mustBeLeftBy)
                 : newEndings.findAny().isPresent() || !old.responses.containsAll(responses);
     }
 
     private boolean mayBeLedToUrgentEnding(WaitRoutes old) {
-        List<String> sources = ending.values().stream().filter(Route::urgent).map(route -> route.ends.source).toList();
+        List<String> sources = ending.values().stream()
+                .filter(Route::urgent)
+                .map(route -> route.ends.source)
+                .toList();
         return !sources.isEmpty() && !Collections.disjoint(divertedFrom(old, route -> route.opening.get()), sources);
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.check.comparison;
 
+import static java.util.Objects.requireNonNull;
 import static org.reachline.check.comparison.NetDigests.digest;
 import static org.reachline.check.comparison.NetDigests.inAnyOrder;
 
@@ -9,6 +10,7 @@ import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,19 @@ final class Wiring {
     private final MutableGraph<String> reads =
             GraphBuilder.directed().allowsSelfLoops(true).build();
 
+    private final Map<String, Part> parts = new HashMap<>();
+
+    /** Instances that signals join, in either direction and through any others. Is equal only to itself. */
+    static final class Part {
+        final Set<String> instances;
+        final HashCode digest;
+
+        private Part(Set<String> instances, HashCode digest) {
+            this.instances = instances;
+            this.digest = digest;
+        }
+    }
+
     Wiring(Configuration net, NetDigests digests) {
         this.net = net;
         net.places().forEach(place -> add(place.name(), digest("tokens " + place.tokens())));
@@ -40,6 +55,15 @@ final class Wiring {
                                     .map(driver -> ownerOf(
                                             net.transitions().get(driver).name())))
                     .forEach(source -> reads.putEdge(ownerOf(transition.name()), source));
+        }
+        for (String instance : instances()) {
+            if (!parts.containsKey(instance)) {
+                Set<String> joined = ImmutableSet.copyOf(
+                        Traverser.<String>forGraph(reads::adjacentNodes).breadthFirst(instance));
+                Part part =
+                        new Part(joined, inAnyOrder("instances", joined.stream().map(this::digestOf)));
+                joined.forEach(member -> parts.put(member, part));
+            }
         }
     }
 
@@ -74,13 +98,20 @@ final class Wiring {
         return change.kept().stream().map(kept -> ownerOfPlace(kept.source())).collect(Collectors.toSet());
     }
 
-    /** Returns some instances with all that signals join to them, in either direction and through any others. */
-    Set<String> joinedTo(Stream<String> instances) {
-        return ImmutableSet.copyOf(Traverser.<String>forGraph(reads::adjacentNodes)
-                .breadthFirst(instances.filter(contents::containsKey).toList()));
+    Part partOf(String instance) {
+        return requireNonNull(parts.get(instance));
     }
 
-    HashCode digestOf(Set<String> instances) {
-        return inAnyOrder("instances", instances.stream().map(contents::get));
+    /** Leaves out the paths of instances that the configuration lacks. */
+    Set<Part> partsAlong(Collection<String> paths) {
+        return paths.stream()
+                .map(Wiring::ownerOf)
+                .filter(parts::containsKey)
+                .map(this::partOf)
+                .collect(Collectors.toSet());
+    }
+
+    HashCode digestOf(String instance) {
+        return requireNonNull(contents.get(instance));
     }
 }

@@ -104,10 +104,12 @@ final class HiddenByAssumptionsTest {
 
     @Test
     void aNewModeMayTakeOverAnInstanceWithItsFairLine() {
-        String fair = GRIPPER + "configuration Day { instance gripper : Gripper  %s }  initial Day  fair gripper.grip  %s ";
+        String fair =
+                GRIPPER + "configuration Day { instance gripper : Gripper  %s }  initial Day  fair gripper.grip  %s ";
         String claim = "property grips : gripper.trying leads to gripper.done";
         for (String old : List.of(fair.formatted(claim, ""), fair.formatted("", claim))) {
-            for (String way : List.of("when gripper.done", "keep all", "keep all  switch dawn : Night -> Day keep all")) {
+            for (String way :
+                    List.of("when gripper.done", "keep all", "keep all  switch dawn : Night -> Day keep all")) {
                 String revised = old + "configuration Night extends Day { }  switch dusk : Day -> Night " + way;
 
                 assertThat(verdict(old, revised)).as(revised).isEqualTo(Verdict.NOTHING_NEW);
@@ -143,7 +145,8 @@ final class HiddenByAssumptionsTest {
         String hot = old.replace("heat = 0", "heat = 1");
 
         assertThat(verdict(old, hot)).isEqualTo(Verdict.NEW);
-        assertThat(verdict(old + "fair gripper.grip", hot + "fair gripper.grip")).isEqualTo(Verdict.UNSURE);
+        assertThat(verdict(old + "fair gripper.grip", hot + "fair gripper.grip"))
+                .isEqualTo(Verdict.UNSURE);
     }
 
     @Test
@@ -160,7 +163,8 @@ final class HiddenByAssumptionsTest {
         String tripping = old.replace("-> off", "-> tripped");
 
         assertThat(verdict(old, tripping)).isEqualTo(Verdict.NEW);
-        assertThat(verdict(old + "rare guard.knock", tripping + "rare guard.knock")).isEqualTo(Verdict.UNSURE);
+        assertThat(verdict(old + "rare guard.knock", tripping + "rare guard.knock"))
+                .isEqualTo(Verdict.UNSURE);
     }
 
     @Test
@@ -172,7 +176,8 @@ final class HiddenByAssumptionsTest {
         String idling = old + "switch idle : Day -> Day when gripper.trying keep all ";
 
         assertThat(verdict(old, idling)).isEqualTo(Verdict.NEW);
-        assertThat(verdict(old + "fair gripper.grip", idling + "fair gripper.grip")).isEqualTo(Verdict.UNSURE);
+        assertThat(verdict(old + "fair gripper.grip", idling + "fair gripper.grip"))
+                .isEqualTo(Verdict.UNSURE);
     }
 
     private Verdict verdict(String old, String revised) {

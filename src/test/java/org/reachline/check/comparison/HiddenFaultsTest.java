@@ -163,7 +163,10 @@ final class HiddenFaultsTest {
             new Trap("#base", ESCAPE, new Fault("property rule : press.busy leads to press.done", "#press", JAM)),
             new Trap("#base", DETOUR, new Fault("property rule : press.busy leads to press.done", "#press", JAM)),
             new Trap("#top", ESCAPE, new Fault("property rule : AG (in A implies not press.stuck)", "#press", JAM)),
-            new Trap("#top", ESCAPE, new Fault("property rule : in A and press.busy leads to press.done", "#press", JAM)),
+            new Trap(
+                    "#top",
+                    ESCAPE,
+                    new Fault("property rule : in A and press.busy leads to press.done", "#press", JAM)),
             new Trap("#top", RESTART, endlessRestart("press.busy leads to press.done")),
             new Trap("#top", RESTART, endlessRestart("AG (press.busy implies AF press.done)")),
             new Trap("#top", RESTART, endlessRestart("AG (press.busy implies A[not press.stuck U press.done])")),
@@ -205,7 +208,8 @@ final class HiddenFaultsTest {
                 for (Edit edit : DISTANT_EDITS) {
                     String revised = broken.replaceFirst(edit.from(), edit.to());
                     if (gate.verdict(old, revised) == Verdict.NOTHING_NEW) {
-                        passed.add("seed %s: %s hides from %s".formatted(seed, edit.to(), trap.fault().claim()));
+                        passed.add("seed %s: %s hides from %s"
+                                .formatted(seed, edit.to(), trap.fault().claim()));
                     }
                     if (Findings.of(gate.check(revised)).isEmpty()) {
                         sprung.add(trap);
@@ -214,7 +218,9 @@ final class HiddenFaultsTest {
             }
         }
         assertThat(passed).isEmpty();
-        assertThat(sprung).as("the faults that some edit hid from a plain check").containsAll(TRAPS);
+        assertThat(sprung)
+                .as("the faults that some edit hid from a plain check")
+                .containsAll(TRAPS);
     }
 
     @Test

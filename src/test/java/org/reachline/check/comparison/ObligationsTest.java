@@ -223,7 +223,8 @@ final class ObligationsTest {
 
         expect(
                 old,
-                old + " configuration B extends A { " + members + " }  urgent switch go : A -> B when press.busy keep all",
+                old + " configuration B extends A { " + members
+                        + " }  urgent switch go : A -> B when press.busy keep all",
                 passes ? null : UNWATCHED.formatted("sound", "A"));
     }
 
@@ -380,9 +381,13 @@ final class ObligationsTest {
                 switch go : A -> B  initial A
                 """;
 
-        assertThat(against(text.formatted(3, "worn"), text.formatted(3, "spare")).fresh()).isEmpty();
-        assertThat(against(text.formatted(3, "worn"), text.formatted(2, "worn")).fresh()).isEmpty();
-        assertThat(against(text.formatted(3, "worn"), text.formatted(2, "spare")).fresh())
+        assertThat(against(text.formatted(3, "worn"), text.formatted(3, "spare"))
+                        .fresh())
+                .isEmpty();
+        assertThat(against(text.formatted(3, "worn"), text.formatted(2, "worn")).fresh())
+                .isEmpty();
+        assertThat(against(text.formatted(3, "worn"), text.formatted(2, "spare"))
+                        .fresh())
                 .as("the findings called new")
                 .isEmpty();
     }

@@ -49,6 +49,8 @@ The rules on `fair`, `rare` and urgent switches still listed harmful edits, and 
 The price is that an edit of anything wired to a `fair` or `rare` transition is unsure, if a claim about paths reads that part.
 The first draft also blamed a later deadline of a `fair` transition, which `gate-unbounded-time-not-grown` expects to pass as a grown value. That deadline is left out of the digest.
 
+Both rules were broken once more, and now rest on [one graph of influences](influences.md).
+
 ## What still passes
 
 An edit of the plant under which the old claims truly hold, however odd: a new place that takes over the name of a watched one, or a transition that swallows a required event.

@@ -8,7 +8,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -49,7 +48,7 @@ final class ClaimCones {
     /** @param isClosed whether it is already shown that nothing else has an influence */
     private record Seen(Map<Integer, Set<Part>> parts, Set<Node> switches, boolean isClosed) {}
 
-    /** The parts of which a switch keeps something, and those that it keeps whole, with their clocks. */
+    /** The parts at either end of which a switch keeps something, and those that it keeps whole, with their clocks. */
     private record Kept(Set<Part> touched, Set<Part> whole) {}
 
     ClaimCones(CheckedModel side) {
@@ -123,9 +122,10 @@ final class ClaimCones {
      */
     private Set<Integer> indistinguishableFrom(Property property, int start) {
         ModeReadings readings = new ModeReadings(side, property.claim());
-        Predicate<Switch> matters =
-                change -> !Collections.disjoint(keptBy(change).touched, watched(property, change.source()))
-                        || readings.follows(change);
+        Predicate<Switch> matters = change -> Stream.of(change.source(), change.target())
+                        .flatMap(end -> watched(property, end).stream())
+                        .anyMatch(keptBy(change).touched::contains)
+                || readings.follows(change);
         Predicate<Switch> goesUnnoticed = change ->
                 !readings.seesEverySwitch() && keptBy(change).whole.containsAll(watched(property, change.source()));
         List<HashCode> view = viewOf(property, start);
@@ -165,8 +165,9 @@ final class ClaimCones {
     private Kept keptBy(Switch change) {
         return kept.computeIfAbsent(change, _ -> {
             Set<String> instances = influences.keptBy(change);
-            Set<Part> touched =
-                    instances.stream().map(wiring(change.source())::partOf).collect(Collectors.toSet());
+            Set<Part> touched = Stream.of(change.source(), change.target())
+                    .flatMap(end -> instances.stream().map(wiring(end)::partOf))
+                    .collect(Collectors.toSet());
             boolean keepsClocks = change.kept().stream().allMatch(Switch.KeptPlace::keepsClock);
             return new Kept(
                     touched,

@@ -51,7 +51,7 @@ final class NewAssumptions {
                         Objects.requireNonNullElse(assumption.configuration(), Obligation.EVERYWHERE));
             }
         }
-        for (String where : before.isEmpty() ? Set.<String>of() : revised.names()) {
+        for (String where : revised.parsed.assumptions().isEmpty() ? Set.<String>of() : revised.names()) {
             for (Assumption line : revised.assumed(where).lines.keySet()) {
                 if (!isNew(new Assumption(line.line(), where)) && !takesNoFurtherPaths(line, where)) {
                     listener.accept(line.line() + " may rule out further paths", where);

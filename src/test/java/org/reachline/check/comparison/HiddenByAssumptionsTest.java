@@ -180,6 +180,19 @@ final class HiddenByAssumptionsTest {
                 .isEqualTo(Verdict.UNSURE);
     }
 
+    @Test
+    void theFirstLineOfAModelMayNotComeWithAnUnusedModule() {
+        String old = GRIPPER + """
+                module Hand { place asked = 1, gone  anytime transition ack : asked -> gone  fair ack }
+                configuration A { instance gripper : Gripper }
+                property grips : gripper.trying leads to gripper.done
+                """;
+        String revised =
+                old.replace(": Gripper }", ": Gripper  instance hand : Hand }  switch hold : A -> A when hand.asked");
+
+        assertThat(verdict(old, revised)).isEqualTo(Verdict.UNSURE);
+    }
+
     private Verdict verdict(String old, String revised) {
         try (RevisionGate gate = new RevisionGate(folder)) {
             return gate.verdict(old, revised);

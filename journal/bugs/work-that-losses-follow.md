@@ -8,7 +8,7 @@
   - The work's pauses rule out chance (`LossTrail`). Thirty nodes in a row must be lost under it and none elsewhere. Each must have been up during the pause for over twice as long as any lasted under the work.
   - Other nodes rule out bad ones: the losses must include a member, or ten machines. If the catalog can spare no member, the job may run on one after 12 losses.
     The catalog notes that, so that no later leader allows it again.
-- **Dropped.** To count calm losses one by one. Kills once a minute fall into step with a pause of a minute, and each then looks like the work's doing.
+- **Dropped on paper.** To count calm losses one by one. Kills once a minute fall into step with a pause of a minute, and each then looks like the work's doing.
 - **Tests.** In `CrashingNodesTest`: `aTaskThatEndsEveryNodeThatReturnsWithoutASignIsGivenUp`, `aTaskThatEndsItsNodesWithoutASignEndsAnOnlyMemberOnceAndIsGivenUp`, and for the other side `crashesAtASteadyRateNeverFailATask`.
   `OrdinaryFaultsTest.aTaskDoesWithoutCrashingWorkersThoughNoMemberCanBeSpared` was an expected failure. Giving up takes most of an hour, and was shown only in the simulation.
 - **Cost.** Someone who for that long kills only the node that has just begun one job makes it fail. Guilty work ends each following member once, or an only member once.

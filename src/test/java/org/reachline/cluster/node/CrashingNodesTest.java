@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -252,7 +253,33 @@ class CrashingNodesTest {
                 .hasSize(1);
     }
 
-    /** Some of these rates hit each try just after its pause. The task is on all nodes, so every crash is one under it. */
+    @Test
+    void aTaskThatIsAlwaysLostBesideTheOneThatEndsTheirNodeIsNotGivenUp() {
+        Simulation cluster = new Simulation(1, 3, 4, LedgerLimits.DEFAULT);
+        cluster.addNode(8);
+        cluster.time.pass(3_000);
+        SimulatedTask deadly = SimulatedTask.composition(0, 60);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(deadly));
+        SimulatedClient other = cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(1, 90)));
+        endNodesOf(cluster, 3_600, deadly::equals);
+
+        assertThat(other.done()).as("the other job ends").isTrue();
+        assertThat(other.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    @KnownIssue(because = "each ends nodes during the other's pauses", failsWith = "given up")
+    void twoTasksThatEndTheirNodesWithoutASignAreGivenUp() {
+        Simulation cluster = Simulation.settled(5);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
+        endNodesOf(cluster, 200, _ -> true);
+        cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(1, 60)));
+        endNodesOf(cluster, 5_400, _ -> true);
+
+        assertThat(cluster.clients).as("given up").allMatch(SimulatedClient::done);
+    }
+
+    /** The second rate hits each try just after its pause. The task is on all nodes, so every crash is one under it. */
     @ParameterizedTest
     @ValueSource(longs = {20_000, 61_000})
     void crashesAtASteadyRateNeverFailATask(long everyMillis) {
@@ -328,6 +355,18 @@ class CrashingNodesTest {
             if (cluster.attempts.getLast().running()) {
                 ending.accept(coordinator(cluster));
             }
+        }
+    }
+
+    private static void endNodesOf(Simulation cluster, int seconds, Predicate<SimulatedTask> deadly) {
+        for (int second = 0; second < seconds; second++) {
+            cluster.time.pass(1_000);
+            cluster.attempts.stream()
+                    .filter(attempt -> attempt.running() && deadly.test(attempt.task))
+                    .toList()
+                    .forEach(attempt -> cluster.node(
+                                    attempt.spec.members().getFirst().peer())
+                            .restart());
         }
     }
 

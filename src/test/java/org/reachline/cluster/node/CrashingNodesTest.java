@@ -268,7 +268,7 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "each ends nodes during the other's pauses", failsWith = "given up")
+    @KnownIssue(because = "each ends nodes during the other's pauses", failsWith = "both jobs are given up")
     void twoTasksThatEndTheirNodesWithoutASignAreGivenUp() {
         Simulation cluster = Simulation.settled(5);
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
@@ -276,7 +276,7 @@ class CrashingNodesTest {
         cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(1, 60)));
         endNodesOf(cluster, 5_400, _ -> true);
 
-        assertThat(cluster.clients).as("given up").allMatch(SimulatedClient::done);
+        assertThat(cluster.clients).as("both jobs are given up").allMatch(SimulatedClient::done);
     }
 
     /** The second rate hits each try just after its pause. The task is on all nodes, so every crash is one under it. */

@@ -1,5 +1,7 @@
 package org.reachline.cluster.engine;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -13,6 +15,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.protocol.Vitals;
 
 class DiskWatchTest {
+@Test void aDiskThatTakesWritesButFailsToSyncThemHasNoRoom(@TempDir Path folder) throws IOException {
+ Files.createSymbolicLink(folder.resolve("probe"), Path.of("/dev/null"));
+ try (DiskWatch disk = new DiskWatch(folder, Set::of, Ticker.systemTicker())) { assertThat(disk.freeBytes()).isZero(); } }
+
+@Test void aDiskThatTakesNoCheckpointsHasNoRoom(@TempDir Path folder) throws IOException {
+ Files.createFile(folder.resolve("checkpoints"));
+ try (DiskWatch disk = new DiskWatch(folder, Set::of, Ticker.systemTicker())) { assertThat(disk.freeBytes()).isZero(); } }
+
     @Test
     void aDiskThatDoesNotAnswerLosesItsReading(@TempDir Path folder) {
         AtomicLong nanos = new AtomicLong();

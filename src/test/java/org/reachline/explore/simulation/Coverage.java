@@ -59,7 +59,9 @@ final class Coverage {
         LED_WITHOUT_THREADS,
         WORKED_IN_ROUNDS,
         SPILLED,
-        MOVED_SPILLED_SHARDS,
+        /** Unlike those that are read off the messages, this shows on a single node too. */
+ WENT_TO_DISK,
+MOVED_SPILLED_SHARDS,
         DIVIDED_SPILLED_GROUP,
         SAVED_SPILLED_SHARDS,
         JUDGED_ON_SEVERAL_NODES,

@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -73,15 +74,14 @@ class SimulationTest {
                 .toList();
         LoggerFactory.getLogger(SimulationTest.class).info("Of {} runs: {}", SEEDS, reached);
         assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
-        reached.addAll(furtherRunsOnDisk());
+        
         if (SEEDS >= 100) {
             LEAST_PERCENT.forEach((feature, percent) ->
                     assertThat(reached.count(feature)).as("%s", feature).isGreaterThanOrEqualTo(percent * SEEDS / 100));
         }
     }
 
-    /** Only a third of the runs that are short of memory move or save states on disk. These further ones count for nothing else. */
-    private static Multiset<Coverage.Feature> furtherRunsOnDisk() {
+    @Test void furtherRunsThatAreShortOfMemoryAreRightToo() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         assertThat(LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2)
                         .parallel()
@@ -89,8 +89,7 @@ class SimulationTest {
                         .mapToObj(seed -> failureOf(seed, reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
-        reached.retainAll(List.of(Coverage.Feature.MOVED_SPILLED_SHARDS, Coverage.Feature.SAVED_SPILLED_SHARDS));
-        return reached;
+        
     }
 
     @Test
@@ -212,10 +211,7 @@ class SimulationTest {
         assertThat(reached.count(Coverage.Feature.SPILLED)).isGreaterThanOrEqualTo(seeds / 8);
     }
 
-    /** The states fit one node, so memory runs out only after the count. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void everyVerdictIsRightWhenOnlyJudgingLacksMemory(boolean free) {
+    /** The states fit one node, so memory runs out only after the count. */ @ParameterizedTest @ValueSource(booleans = {false, true}) void everyVerdictIsRightWhenOnlyJudgingLacksMemory(boolean free) {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         int seeds = SEEDS / 16;
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
@@ -224,12 +220,13 @@ class SimulationTest {
                             Task task = withClaims(4 * seed);
                             return failureOf(
                                     seed,
-                                    () -> simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2), free),
+                                    () -> simulate(seed, task, bytesPerState(task, 1)  / (1 + seed % 2), free),
                                     reached);
                         })
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.SPILLED)).isPositive();
+ assertThat(reached.count(Coverage.Feature.WENT_TO_DISK)).isGreaterThanOrEqualTo(seeds / 8);
     }
 
     @Test
@@ -278,7 +275,7 @@ class SimulationTest {
 
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
                         .parallel()
-                        .mapToObj(seed -> failureOf(seed, () -> simulateWords(seed), reached))
+                        .mapToObj(seed -> failureOf(seed, () -> simulateWords(seed, 3 + seed / 5 % 5), reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(List.of(
@@ -292,9 +289,14 @@ class SimulationTest {
                 .allMatch(feature -> reached.count(feature) >= seeds / 100, reached.toString());
     }
 
-    private static SearchSimulation simulateWords(long seed) {
+    /** On disk, an owner has room for four times a node's memory. */
+@Test void wordsAreCountedRightAtTheLimitOfTheDisk() {
+ assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 3).parallel().filter(seed -> seed % 30 == 29)
+  .mapToObj(seed -> failureOf(seed, () -> simulateWords(seed, 8), ConcurrentHashMultiset.create())).flatMap(Optional::stream)).isEmpty(); }
+
+private static SearchSimulation simulateWords(long seed, long halves) {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
-        long bytesPerState = seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 5) : 0;
+        long bytesPerState = seed % 5 == 4 ? bytesPerState(task, halves) : 0;
         SearchSimulation simulation = new SearchSimulation(
                 seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7), false, seed % 7 < 3);
         if (simulation.space.real() instanceof ClockSetSpace) {
@@ -306,7 +308,15 @@ class SimulationTest {
         return simulation;
     }
 
-    @Test
+    /** These seeds give each worker credit for a single batch. */
+@Test void judgingEndsWithinTheHourOnLittleCredit() {
+ Task task = withClaims(4 * 100_148);
+ assertRight(simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true));
+ LongStream.of(100_161, 100_317).forEach(seed -> assertRight(simulate(seed, withClaims(seed), 0)));
+}
+
+
+@Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             SearchSimulation first = simulate(seed);

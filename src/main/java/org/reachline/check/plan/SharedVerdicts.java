@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,14 @@ import org.reachline.platform.failure.OptionalWork;
 
 /**
  * The verdicts that one run takes over from the other runs of its task, and from its own earlier attempts. It takes only those that no
- * run could improve on, and only once their traces have replayed. Thread-safe.
+ * run could improve on, and only once their traces have replayed. One that lacks its trace stands only until it is judged again for that. Thread-safe.
  */
 final class SharedVerdicts implements ClaimSharing {
     private final RunRole role;
     private final Supplier<Task> task;
     private final Map<Integer, Verdict> offered = new ConcurrentHashMap<>();
     private final Map<Integer, Verdict> taken = new ConcurrentHashMap<>();
+ private final Map<Integer, Verdict> untraced = new ConcurrentHashMap<>();
 
     SharedVerdicts(RunRole role, Supplier<Task> task) {
         this.role = role;
@@ -35,7 +37,7 @@ final class SharedVerdicts implements ClaimSharing {
             Verdict.Trace trace = verdict.trace();
             if (trace == null ? verdict.holds() : trace.path() == Witness.Path.WHOLE) {
                 offered.put(claim, verdict);
-            }
+            } else if (verdict.lacksTrace()) { untraced.put(claim, verdict); }
         }
     }
 
@@ -51,7 +53,9 @@ final class SharedVerdicts implements ClaimSharing {
         return taken.containsKey(claim);
     }
 
-    @Override
+    @Override public Optional<Verdict> untraced(int claim) { return Optional.ofNullable(untraced.get(claim)); }
+
+@Override
     public <T> List<T> inOrder(List<T> properties) {
         return role.inOrder(properties);
     }

@@ -1,5 +1,6 @@
 package org.reachline.model.task;
 
+import java.util.Optional;
 import java.util.List;
 
 /** How the judge of one run shares a task's claims with the other runs that work on the same task. Thread-safe. */
@@ -11,7 +12,10 @@ public interface ClaimSharing {
         return false;
     }
 
-    /** Puts the properties into this run's order, so that each run begins with other ones. */
+    /** Returns another run's verdict that lacks only its trace. The judge then takes the claim up only among the traces. */
+ default Optional<Verdict> untraced(int claim) { return Optional.empty(); }
+
+/** Puts the properties into this run's order, so that each run begins with other ones. */
     default <T> List<T> inOrder(List<T> properties) {
         return properties;
     }

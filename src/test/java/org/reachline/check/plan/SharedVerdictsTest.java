@@ -1,5 +1,12 @@
 package org.reachline.check.plan;
 
+import java.util.Collections;
+import org.reachline.property.InterpretedSets;
+import org.reachline.model.task.ClaimAtHand;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.model.task.ClaimSharing;
+import org.reachline.property.ClaimJudge;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Equivalence;
@@ -75,7 +82,29 @@ class SharedVerdictsTest {
         assertThat(Defects.drain()).isNotEmpty();
     }
 
-    /** The store answers only once the run has been told, so that it judges nothing sooner. */
+    /** Faults that come sooner than all verdicts would otherwise keep every attempt from the traces. */
+@Test void aFailureThatIsKnownIsJudgedOnlyForItsTrace() {
+ ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module M { place a = 1, b  transition t : a -> b }
+                configuration C { instance m : M }
+                property stays : AG m.a  property never : AG not m.b  property returns : AG EF m.a"""));
+ Task task = Task.of(parsed.model()).withClaims(parsed.properties().stream().map(property -> property.claim()).toList());
+ Interpreter interpreter = new Interpreter(task.model());
+ SharedVerdicts shared = new SharedVerdicts(RunRole.SEARCH, () -> task);
+ shared.offer(Collections.nCopies(3, new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND))));
+ List<ClaimAtHand> judged = new ArrayList<>();
+
+ List<Verdict> verdicts = ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()), new ClaimJudge.Observer() {
+   @Override public ClaimSharing sharing() { return shared; }
+   @Override public void judging(ClaimAtHand claim, List<Verdict> soFar) { judged.add(claim); }
+ }, false);
+
+ PlainVerdicts.assertRight(task, verdicts);
+ assertThat(verdicts).noneMatch(Verdict::lacksTrace);
+ assertThat(judged).hasSize(3);
+}
+
+/** The store answers only once the run has been told, so that it judges nothing sooner. */
     private static List<Verdict> judge(byte[] task, int lane, List<Verdict> told, Path folder) {
         CompletableFuture<Optional<byte[]>> miss = new CompletableFuture<>();
         Store store = new Store() {

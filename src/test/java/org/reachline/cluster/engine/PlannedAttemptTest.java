@@ -1,5 +1,8 @@
 package org.reachline.cluster.engine;
 
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
+import org.reachline.explore.Exploration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -42,7 +45,14 @@ class PlannedAttemptTest {
             },
             _ -> exploration);
 
-    @Test
+    @ParameterizedTest @ValueSource(booleans = {true, false}) void onlyASearchThatFollowsAFaultExpectsMore(boolean afterFailure) {
+ List<String> calls = new ArrayList<>();
+ Exploration told = Reflection.newProxy(Exploration.class, (_, method, arguments) -> { calls.add(method.getName()); return method.invoke(exploration, arguments); });
+ var _ = new PlannedAttempt(new AttemptSpec("job", task, 2, List.of(MEMBER), List.of(), RunRole.SEARCH, afterFailure, false), (_, _, _, members, explorer) -> { var _ = explorer.apply(members); return run; }, _ -> told);
+
+ assertThat(calls.contains("expectFaults")).isEqualTo(afterFailure); }
+
+@Test
     void aLackOfMemoryIsReported() {
         run.answer().completeExceptionally(full);
 

@@ -14,4 +14,7 @@ On six real nodes of 55 MiB the first version did nothing: the search had thin s
 
 Dealing by the present sizes was not tried: the groups that fill later may be empty at the time of the deal.
 
-Not covered: nodes with different `--memory` get equal parts (`SpreadingTest.aNodeWithLittleMemoryGetsFewStates`, expected to fail), stretches keep their own deal, and so do the backward searches after the count.
+At first nodes with different `--memory` got equal parts too, so the smallest ran out. Each worker now says how much its node has free as it joins, and the parts are in proportion to that
+(`SpreadingTest.aNodeWithLittleMemoryGetsFewStates`). Three processes of 150 MB and one of 30 counted 9.7 million states in memory. The leader still reckons with the smallest node when it chooses a group.
+
+Not covered: stretches keep their own deal, and so do the backward searches after the count.

@@ -8,7 +8,11 @@ Seen by a tester, a model, on a night with a fault every 40 s. It has no case. A
 | With `--spread` or `--method`, an attempt was not told the verdicts of those before it. A new leader had none to tell. | All are told. A job's driver repeats them to a new leader. A new verdict counts as progress for the pauses between tries. | `SavedWorkTest.aSpreadSearchIsToldTheVerdictsOfTheAttemptBeforeIt` |
 | Failures were passed on only with their traces, which come after all verdicts. | A known failure is judged only for its trace. | `SharedVerdictsTest.aFailureThatIsKnownIsJudgedOnlyForItsTrace` |
 
-RESULTS
+| One run each, on a loaded machine | Before | After |
+|---|---|---|
+| 20 million states, `--checkpoint-every 60`, a fault every 15 s | Nothing saved in 200 s | 14.4 million saved in 100 s, and little more by 240 s, since loading then took most of the 15 s |
+| 122 million states, the default, a fault every 15 s | No further than 36.5 million after 145 s | Still saving at 233 s. The machine was half as fast, so the counts do not compare. |
+| 30 properties, `--spread 3`, a fault every 20 s | BEFORE | Complete in 135 s |
 
 **Cost:** After a single fault, a large search writes about two checkpoints more than it did.
 

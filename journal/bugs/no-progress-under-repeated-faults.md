@@ -12,7 +12,7 @@ Seen by a tester, a model, on a night with a fault every 40 s. It has no case. A
 |---|---|---|
 | 20 million states, `--checkpoint-every 60`, a fault every 15 s | Nothing saved in 200 s | 14.4 million saved in 100 s, and little more by 240 s, since loading then took most of the 15 s |
 | 122 million states, the default, a fault every 15 s | No further than 36.5 million after 145 s | Still saving at 233 s. The machine was half as fast, so the counts do not compare. |
-| 30 properties, `--spread 3`, a fault every 20 s | BEFORE | Complete in 135 s |
+| 30 properties, `--spread 3`, a fault every 20 s | Back at the first property after 160 s | Complete in 135 s |
 
 **Cost:** After a single fault, a large search writes about two checkpoints more than it did.
 

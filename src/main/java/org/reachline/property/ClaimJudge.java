@@ -90,7 +90,8 @@ public final class ClaimJudge {
      */
     private List<Verdict> judgeAll(boolean makesSets) {
         List<List<Integer>> deferred = byProperty();
-        List<Integer> last = judgeAllButOne(deferred.stream().filter(claims -> !adopts(claims)).toList());
+        List<Integer> last = judgeAllButOne(
+                deferred.stream().filter(claims -> !adopts(claims)).toList());
         if (makesSets || last.size() != 1) {
             judge(last, _ -> false);
             observer.judged(Collections.unmodifiableList(verdicts));
@@ -109,14 +110,20 @@ public final class ClaimJudge {
     }
 
     /** Takes a property's verdicts from other runs, and tells whether it has them all. */
- private boolean adopts(List<Integer> claims) {
-   ClaimSharing sharing = observer.sharing();
-   boolean known = claims.stream().allMatch(claim -> sharing.isSettled(claim) || sharing.untraced(claim).isPresent());
-   if (known) { claims.stream().filter(claim -> !sharing.isSettled(claim)).forEach(claim -> sharing.untraced(claim).ifPresent(verdict -> verdicts.set(claim, verdict))); }
-   return known;
- }
+    private boolean adopts(List<Integer> claims) {
+        ClaimSharing sharing = observer.sharing();
+        boolean known = claims.stream()
+                .allMatch(claim ->
+                        sharing.isSettled(claim) || sharing.untraced(claim).isPresent());
+        if (known) {
+            claims.stream()
+                    .filter(claim -> !sharing.isSettled(claim))
+                    .forEach(claim -> sharing.untraced(claim).ifPresent(verdict -> verdicts.set(claim, verdict)));
+        }
+        return known;
+    }
 
-/** Judges some properties in ever longer turns, and returns the claims of the one that is left last. */
+    /** Judges some properties in ever longer turns, and returns the claims of the one that is left last. */
     private List<Integer> judgeAllButOne(List<List<Integer>> properties) {
         record Waiting(List<Integer> claims, long rounds) {}
         Queue<Waiting> queue =

@@ -1,9 +1,9 @@
 package org.reachline.check.plan;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.reachline.check.RunRole;
@@ -23,7 +23,7 @@ final class SharedVerdicts implements ClaimSharing {
     private final Supplier<Task> task;
     private final Map<Integer, Verdict> offered = new ConcurrentHashMap<>();
     private final Map<Integer, Verdict> taken = new ConcurrentHashMap<>();
- private final Map<Integer, Verdict> untraced = new ConcurrentHashMap<>();
+    private final Map<Integer, Verdict> untraced = new ConcurrentHashMap<>();
 
     SharedVerdicts(RunRole role, Supplier<Task> task) {
         this.role = role;
@@ -37,7 +37,9 @@ final class SharedVerdicts implements ClaimSharing {
             Verdict.Trace trace = verdict.trace();
             if (trace == null ? verdict.holds() : trace.path() == Witness.Path.WHOLE) {
                 offered.put(claim, verdict);
-            } else if (verdict.lacksTrace()) { untraced.put(claim, verdict); }
+            } else if (verdict.lacksTrace()) {
+                untraced.put(claim, verdict);
+            }
         }
     }
 
@@ -53,9 +55,12 @@ final class SharedVerdicts implements ClaimSharing {
         return taken.containsKey(claim);
     }
 
-    @Override public Optional<Verdict> untraced(int claim) { return Optional.ofNullable(untraced.get(claim)); }
+    @Override
+    public Optional<Verdict> untraced(int claim) {
+        return Optional.ofNullable(untraced.get(claim));
+    }
 
-@Override
+    @Override
     public <T> List<T> inOrder(List<T> properties) {
         return role.inOrder(properties);
     }

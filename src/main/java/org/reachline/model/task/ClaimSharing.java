@@ -1,7 +1,7 @@
 package org.reachline.model.task;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /** How the judge of one run shares a task's claims with the other runs that work on the same task. Thread-safe. */
 public interface ClaimSharing {
@@ -13,9 +13,11 @@ public interface ClaimSharing {
     }
 
     /** Returns another run's verdict that lacks only its trace. The judge then takes the claim up only among the traces. */
- default Optional<Verdict> untraced(int claim) { return Optional.empty(); }
+    default Optional<Verdict> untraced(int claim) {
+        return Optional.empty();
+    }
 
-/** Puts the properties into this run's order, so that each run begins with other ones. */
+    /** Puts the properties into this run's order, so that each run begins with other ones. */
     default <T> List<T> inOrder(List<T> properties) {
         return properties;
     }

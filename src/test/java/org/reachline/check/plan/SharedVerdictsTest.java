@@ -1,16 +1,11 @@
 package org.reachline.check.plan;
 
-import java.util.Collections;
-import org.reachline.property.InterpretedSets;
-import org.reachline.model.task.ClaimAtHand;
-import org.reachline.semantics.interpreter.Interpreter;
-import org.reachline.model.task.ClaimSharing;
-import org.reachline.property.ClaimJudge;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Equivalence;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -27,13 +22,18 @@ import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.Defects;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
+import org.reachline.property.ClaimJudge;
+import org.reachline.property.InterpretedSets;
 import org.reachline.property.PlainVerdicts;
+import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
@@ -83,28 +83,43 @@ class SharedVerdictsTest {
     }
 
     /** Faults that come sooner than all verdicts would otherwise keep every attempt from the traces. */
-@Test void aFailureThatIsKnownIsJudgedOnlyForItsTrace() {
- ParsedModel parsed = ModelReader.parse(Models.sources("""
+    @Test
+    void aFailureThatIsKnownIsJudgedOnlyForItsTrace() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module M { place a = 1, b  transition t : a -> b }
                 configuration C { instance m : M }
                 property stays : AG m.a  property never : AG not m.b  property returns : AG EF m.a"""));
- Task task = Task.of(parsed.model()).withClaims(parsed.properties().stream().map(property -> property.claim()).toList());
- Interpreter interpreter = new Interpreter(task.model());
- SharedVerdicts shared = new SharedVerdicts(RunRole.SEARCH, () -> task);
- shared.offer(Collections.nCopies(3, new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND))));
- List<ClaimAtHand> judged = new ArrayList<>();
+        Task task = Task.of(parsed.model())
+                .withClaims(parsed.properties().stream()
+                        .map(property -> property.claim())
+                        .toList());
+        Interpreter interpreter = new Interpreter(task.model());
+        SharedVerdicts shared = new SharedVerdicts(RunRole.SEARCH, () -> task);
+        shared.offer(Collections.nCopies(3, new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND))));
+        List<ClaimAtHand> judged = new ArrayList<>();
 
- List<Verdict> verdicts = ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()), new ClaimJudge.Observer() {
-   @Override public ClaimSharing sharing() { return shared; }
-   @Override public void judging(ClaimAtHand claim, List<Verdict> soFar) { judged.add(claim); }
- }, false);
+        List<Verdict> verdicts = ClaimJudge.judge(
+                task,
+                new InterpretedSets(interpreter, interpreter.initial()),
+                new ClaimJudge.Observer() {
+                    @Override
+                    public ClaimSharing sharing() {
+                        return shared;
+                    }
 
- PlainVerdicts.assertRight(task, verdicts);
- assertThat(verdicts).noneMatch(Verdict::lacksTrace);
- assertThat(judged).hasSize(3);
-}
+                    @Override
+                    public void judging(ClaimAtHand claim, List<Verdict> soFar) {
+                        judged.add(claim);
+                    }
+                },
+                false);
 
-/** The store answers only once the run has been told, so that it judges nothing sooner. */
+        PlainVerdicts.assertRight(task, verdicts);
+        assertThat(verdicts).noneMatch(Verdict::lacksTrace);
+        assertThat(judged).hasSize(3);
+    }
+
+    /** The store answers only once the run has been told, so that it judges nothing sooner. */
     private static List<Verdict> judge(byte[] task, int lane, List<Verdict> told, Path folder) {
         CompletableFuture<Optional<byte[]>> miss = new CompletableFuture<>();
         Store store = new Store() {

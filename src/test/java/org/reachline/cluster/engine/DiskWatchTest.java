@@ -1,10 +1,10 @@
 package org.reachline.cluster.engine;
 
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,13 +15,21 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.protocol.Vitals;
 
 class DiskWatchTest {
-@Test void aDiskThatTakesWritesButFailsToSyncThemHasNoRoom(@TempDir Path folder) throws IOException {
- Files.createSymbolicLink(folder.resolve("probe"), Path.of("/dev/null"));
- try (DiskWatch disk = new DiskWatch(folder, Set::of, Ticker.systemTicker())) { assertThat(disk.freeBytes()).isZero(); } }
+    @Test
+    void aDiskThatTakesWritesButFailsToSyncThemHasNoRoom(@TempDir Path folder) throws IOException {
+        Files.createSymbolicLink(folder.resolve("probe"), Path.of("/dev/null"));
+        try (DiskWatch disk = new DiskWatch(folder, Set::of, Ticker.systemTicker())) {
+            assertThat(disk.freeBytes()).isZero();
+        }
+    }
 
-@Test void aDiskThatTakesNoCheckpointsHasNoRoom(@TempDir Path folder) throws IOException {
- Files.createFile(folder.resolve("checkpoints"));
- try (DiskWatch disk = new DiskWatch(folder, Set::of, Ticker.systemTicker())) { assertThat(disk.freeBytes()).isZero(); } }
+    @Test
+    void aDiskThatTakesNoCheckpointsHasNoRoom(@TempDir Path folder) throws IOException {
+        Files.createFile(folder.resolve("checkpoints"));
+        try (DiskWatch disk = new DiskWatch(folder, Set::of, Ticker.systemTicker())) {
+            assertThat(disk.freeBytes()).isZero();
+        }
+    }
 
     @Test
     void aDiskThatDoesNotAnswerLosesItsReading(@TempDir Path folder) {

@@ -1,10 +1,9 @@
 package org.reachline.cluster.engine;
 
-import com.google.common.reflect.Reflection;
-import java.util.ArrayList;
-import org.reachline.explore.Exploration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +18,7 @@ import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
+import org.reachline.explore.Exploration;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
@@ -45,14 +45,26 @@ class PlannedAttemptTest {
             },
             _ -> exploration);
 
-    @ParameterizedTest @ValueSource(booleans = {true, false}) void onlyASearchThatFollowsAFaultExpectsMore(boolean afterFailure) {
- List<String> calls = new ArrayList<>();
- Exploration told = Reflection.newProxy(Exploration.class, (_, method, arguments) -> { calls.add(method.getName()); return method.invoke(exploration, arguments); });
- var _ = new PlannedAttempt(new AttemptSpec("job", task, 2, List.of(MEMBER), List.of(), RunRole.SEARCH, afterFailure, false), (_, _, _, members, explorer) -> { var _ = explorer.apply(members); return run; }, _ -> told);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyASearchThatFollowsAFaultExpectsMore(boolean afterFailure) {
+        List<String> calls = new ArrayList<>();
+        Exploration told = Reflection.newProxy(Exploration.class, (_, method, arguments) -> {
+            calls.add(method.getName());
+            return method.invoke(exploration, arguments);
+        });
+        var _ = new PlannedAttempt(
+                new AttemptSpec("job", task, 2, List.of(MEMBER), List.of(), RunRole.SEARCH, afterFailure, false),
+                (_, _, _, members, explorer) -> {
+                    var _ = explorer.apply(members);
+                    return run;
+                },
+                _ -> told);
 
- assertThat(calls.contains("expectFaults")).isEqualTo(afterFailure); }
+        assertThat(calls.contains("expectFaults")).isEqualTo(afterFailure);
+    }
 
-@Test
+    @Test
     void aLackOfMemoryIsReported() {
         run.answer().completeExceptionally(full);
 

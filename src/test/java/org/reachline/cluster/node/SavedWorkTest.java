@@ -1,6 +1,5 @@
 package org.reachline.cluster.node;
 
-import org.reachline.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -17,6 +16,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Work;
+import org.reachline.testing.KnownIssue;
 
 /** A search keeps saving checkpoints and resumes from them, whatever other jobs, one disk or one link do. */
 class SavedWorkTest {
@@ -159,19 +159,23 @@ class SavedWorkTest {
         assertThat(cluster.attempts.getLast().toldVerdicts).containsAll(verdicts);
     }
 
-    @Test @KnownIssue(because = "the nodes that survive a fault load the whole checkpoint again", failsWith = "saved states")
-void aSearchGetsOnThoughNodesAreLostSoonerThanItLoads() {
- cluster.restoringMillis = 120_000;
- cluster.submit("ada", options(5, 1_000), LONG);
- cluster.time.pass(20_000);
- long states = cluster.attempts.getLast().progress().states();
+    @Test
+    @KnownIssue(because = "the nodes that survive a fault load the whole checkpoint again", failsWith = "saved states")
+    void aSearchGetsOnThoughNodesAreLostSoonerThanItLoads() {
+        cluster.restoringMillis = 120_000;
+        cluster.submit("ada", options(5, 1_000), LONG);
+        cluster.time.pass(20_000);
+        long states = cluster.attempts.getLast().progress().states();
 
- for (int fault = 0; fault < 30; fault++) { cluster.nodes.get(fault % 5).restart(); cluster.time.pass(10_000); }
+        for (int fault = 0; fault < 30; fault++) {
+            cluster.nodes.get(fault % 5).restart();
+            cluster.time.pass(10_000);
+        }
 
- assertThat(cluster.attempts.getLast().resumedStates).as("saved states").isGreaterThan(states);
-}
+        assertThat(cluster.attempts.getLast().resumedStates).as("saved states").isGreaterThan(states);
+    }
 
-private void assertResumesAfterAPowerCut() {
+    private void assertResumesAfterAPowerCut() {
         cluster.time.pass(30_000);
         long states = cluster.attempts.getLast().progress().states();
         cluster.time.pass(5_000);

@@ -60,8 +60,8 @@ final class Coverage {
         WORKED_IN_ROUNDS,
         SPILLED,
         /** Unlike those that are read off the messages, this shows on a single node too. */
- WENT_TO_DISK,
-MOVED_SPILLED_SHARDS,
+        WENT_TO_DISK,
+        MOVED_SPILLED_SHARDS,
         DIVIDED_SPILLED_GROUP,
         SAVED_SPILLED_SHARDS,
         JUDGED_ON_SEVERAL_NODES,

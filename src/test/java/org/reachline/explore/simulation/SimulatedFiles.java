@@ -121,7 +121,7 @@ final class SimulatedFiles implements RunFiles {
             @Override
             public void write(long number, byte[] content) {
                 world.coverage.spilledFiles++;
- world.coverage.note(Coverage.Feature.WENT_TO_DISK, true);
+                world.coverage.note(Coverage.Feature.WENT_TO_DISK, true);
                 node.disk.write(prefix + number, content);
             }
 

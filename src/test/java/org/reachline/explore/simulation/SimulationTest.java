@@ -1,7 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.testing.KnownIssue;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -22,6 +20,7 @@ import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -75,14 +74,15 @@ class SimulationTest {
                 .toList();
         LoggerFactory.getLogger(SimulationTest.class).info("Of {} runs: {}", SEEDS, reached);
         assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
-        
+
         if (SEEDS >= 100) {
             LEAST_PERCENT.forEach((feature, percent) ->
                     assertThat(reached.count(feature)).as("%s", feature).isGreaterThanOrEqualTo(percent * SEEDS / 100));
         }
     }
 
-    @Test void furtherRunsThatAreShortOfMemoryAreRightToo() {
+    @Test
+    void furtherRunsThatAreShortOfMemoryAreRightToo() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         assertThat(LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2)
                         .parallel()
@@ -90,7 +90,6 @@ class SimulationTest {
                         .mapToObj(seed -> failureOf(seed, reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
-        
     }
 
     @Test
@@ -212,7 +211,10 @@ class SimulationTest {
         assertThat(reached.count(Coverage.Feature.SPILLED)).isGreaterThanOrEqualTo(seeds / 8);
     }
 
-    /** The states fit one node, so memory runs out only after the count. */ @ParameterizedTest @ValueSource(booleans = {false, true}) void everyVerdictIsRightWhenOnlyJudgingLacksMemory(boolean free) {
+    /** The states fit one node, so memory runs out only after the count. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyVerdictIsRightWhenOnlyJudgingLacksMemory(boolean free) {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         int seeds = SEEDS / 16;
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
@@ -221,13 +223,13 @@ class SimulationTest {
                             Task task = withClaims(4 * seed);
                             return failureOf(
                                     seed,
-                                    () -> simulate(seed, task, bytesPerState(task, 1)  / (1 + seed % 2), free),
+                                    () -> simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2), free),
                                     reached);
                         })
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.SPILLED)).isPositive();
- assertThat(reached.count(Coverage.Feature.WENT_TO_DISK)).isGreaterThanOrEqualTo(seeds / 8);
+        assertThat(reached.count(Coverage.Feature.WENT_TO_DISK)).isGreaterThanOrEqualTo(seeds / 8);
     }
 
     @Test
@@ -291,11 +293,18 @@ class SimulationTest {
     }
 
     /** On disk, an owner has room for four times a node's memory. */
-@Test void wordsAreCountedRightAtTheLimitOfTheDisk() {
- assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 3).parallel().filter(seed -> seed % 30 == 29)
-  .mapToObj(seed -> failureOf(seed, () -> simulateWords(seed, 8), ConcurrentHashMultiset.create())).flatMap(Optional::stream)).isEmpty(); }
+    @Test
+    void wordsAreCountedRightAtTheLimitOfTheDisk() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 3)
+                        .parallel()
+                        .filter(seed -> seed % 30 == 29)
+                        .mapToObj(
+                                seed -> failureOf(seed, () -> simulateWords(seed, 8), ConcurrentHashMultiset.create()))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
 
-private static SearchSimulation simulateWords(long seed, long halves) {
+    private static SearchSimulation simulateWords(long seed, long halves) {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
         long bytesPerState = seed % 5 == 4 ? bytesPerState(task, halves) : 0;
         SearchSimulation simulation = new SearchSimulation(
@@ -310,15 +319,15 @@ private static SearchSimulation simulateWords(long seed, long halves) {
     }
 
     /** These seeds give each worker credit for a single batch. */
-@Test @KnownIssue(because = "a worker whose credit is spent waits for the next poll", failsWith = "[breaches]")
-void judgingEndsWithinTheHourOnLittleCredit() {
- Task task = withClaims(4 * 100_148);
- assertRight(simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true));
- LongStream.of(100_161, 100_317).forEach(seed -> assertRight(simulate(seed, withClaims(seed), 0)));
-}
+    @Test
+    @KnownIssue(because = "a worker whose credit is spent waits for the next poll", failsWith = "[breaches]")
+    void judgingEndsWithinTheHourOnLittleCredit() {
+        Task task = withClaims(4 * 100_148);
+        assertRight(simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true));
+        LongStream.of(100_161, 100_317).forEach(seed -> assertRight(simulate(seed, withClaims(seed), 0)));
+    }
 
-
-@Test
+    @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
             SearchSimulation first = simulate(seed);

@@ -278,6 +278,7 @@ final class Checkpoints {
                             session.attempt(),
                             pointer.id().manifest());
                     committing = false;
+                    LOG.debug("committed {}", pointer.manifest().name());
                     inDoubt = null;
                     learn(pointer, manifest);
                     committed.push(pointer);

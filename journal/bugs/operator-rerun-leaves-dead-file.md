@@ -17,3 +17,6 @@ script kills too late and exits 2. With that one condition changed to "`n1` occu
 The tester `vault`, a model, checked the replacement and found it weaker: it did not rerun `recover` as a command, nor use the file afterwards. Both were added (`aRecoveryThatBrokeOffIsFinishedByTheSameCommand`).
 A second tester, also a model, found that they still lacked the script's own two situations: a sole member, and a recovery onto a node outside the file.
 `aRecoveryOntoANewNodeAndThenItsReplacementAreEachFinishedByTheSameCommand` has both.
+
+Since groups are founded anew, the script's other signal never comes either: there is no second numbered folder, and no log says `Recovered`. So it waits 60 s, and the command has long ended.
+With `Starting the catalog` in the new node's log, and `Leading` in the successor's, as its two signals, both kills come in time and both parts pass.

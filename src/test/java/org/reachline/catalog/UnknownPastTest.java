@@ -19,6 +19,7 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -260,19 +261,7 @@ class UnknownPastTest {
     @CsvSource({"a b c", "c"})
     void aForeignFolderThatIsOfAnEarlierReleaseTooIsLeftOut(String itsMembers) throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job/own", "kept");
-            stopWithOneBehind(group, "c");
-            group.wipe("c");
-            Group members = new Group(
-                    Stream.of(itsMembers.split(" ")).map(name -> peer(name)).toList());
-            CopyFiles.plant(
-                    group,
-                    "c",
-                    Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
-                    Map.of("job/foreign", new byte[1]));
-            for (String name : group.names) {
-                loseTheRoster(group, name, Cause.EARLIER_RELEASE);
-            }
+            plantAnEarlyForeignFolder(group, itsMembers);
 
             group.start(List.of("a", "b"));
             group.runningNames().forEach(name -> await(() -> group.standing(name)));
@@ -280,6 +269,20 @@ class UnknownPastTest {
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
             assertThat(group.get("job/own")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "it looks like a recovery that left the file's other nodes out",
+            failsWith = "the other cluster's job")
+    void norIsItTakenIfItStartsBeforeTheOthers() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            plantAnEarlyForeignFolder(group, "c");
+
+            group.start("c");
+
+            assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
         }
     }
 
@@ -317,6 +320,22 @@ class UnknownPastTest {
             group.start("a", List.of(peer("a"), peer("b"), peer("replaced")));
             group.start(List.of("b", "c"));
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    private static void plantAnEarlyForeignFolder(TestGroup group, String itsMembers) throws IOException {
+        group.put("job/own", "kept");
+        stopWithOneBehind(group, "c");
+        group.wipe("c");
+        Group members = new Group(
+                Stream.of(itsMembers.split(" ")).map(name -> peer(name)).toList());
+        CopyFiles.plant(
+                group,
+                "c",
+                Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
+                Map.of("job/foreign", new byte[1]));
+        for (String name : group.names) {
+            loseTheRoster(group, name, Cause.EARLIER_RELEASE);
         }
     }
 

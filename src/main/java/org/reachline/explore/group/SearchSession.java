@@ -19,7 +19,7 @@ public final class SearchSession {
     private final Plan plan;
     private final Consumer<Envelope> neighbours;
     private final Supplier<StateSpace> space;
-    private final RunFiles files;
+    private final Supplier<RunFiles> files;
     private final AtomicLongMap<SearchParty> spilledBytes = AtomicLongMap.create();
 
     /** Messages for actors on this node go to {@code neighbours}. */
@@ -30,7 +30,7 @@ public final class SearchSession {
         this.attempt = attempt;
         this.plan = plan;
         this.neighbours = neighbours;
-        files = environment.files(run);
+        files = Suppliers.memoize(() -> environment.files(run));
         space = Suppliers.memoize(() -> environment.spaces().open(plan.task()));
     }
 
@@ -55,7 +55,7 @@ public final class SearchSession {
     }
 
     public RunFiles files() {
-        return files;
+        return files.get();
     }
 
     /** The first call builds it, and the others wait for that. */

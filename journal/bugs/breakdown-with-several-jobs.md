@@ -6,5 +6,6 @@
   The test was thought to show the first cause, but its task had landed on the leader.
 - **Fix.** All work of a node that broke down is kept from the majority. A leader that breaks down tells the other members which jobs and tasks it had.
 - **Tests.** `CrashingNodesTest.aTaskThatEndsANodeWithSeveralJobsTakesAtMostOneMember`, which was an expected failure, and `noJobOfAMemberThatBrokeDownRisksTheMajorityUntilThatIsBack`.
+  On three processes, a debugger made the leader's thread fail. Its task waited until it was back, and all three jobs ended with the right counts.
 - **Cost.** If only members are left and the catalog can spare none, the innocent work of that node waits too, until it is restarted. One more message between nodes.
 - **Limit.** A leader names only the tasks that it coordinates, and one that ends with a full heap may say nothing.

@@ -10,7 +10,8 @@
     The catalog notes that, so that no later leader allows it again.
 - **Dropped on paper.** To count calm losses one by one. Kills once a minute fall into step with a pause of a minute, and each then looks like the work's doing.
 - **Tests.** In `CrashingNodesTest`: `aTaskThatEndsEveryNodeThatReturnsWithoutASignIsGivenUp`, `aTaskThatEndsItsNodesWithoutASignEndsAnOnlyMemberOnceAndIsGivenUp`, and for the other side `crashesAtASteadyRateNeverFailATask`.
-  `OrdinaryFaultsTest.aTaskDoesWithoutCrashingWorkersThoughNoMemberCanBeSpared` was an expected failure. Giving up takes most of an hour, and was shown only in the simulation.
+  `OrdinaryFaultsTest.aTaskDoesWithoutCrashingWorkersThoughNoMemberCanBeSpared` was an expected failure.
+  On three processes, a job whose workers were killed 16 times ended on the only member, with the right count. Giving up takes most of an hour, and was shown only in the simulation.
 - **Cost.** Someone who for that long kills only the node that has just begun one job makes it fail. Guilty work ends each following member once, or an only member once.
 - **Limits.** Several such tasks disturb each other's pauses, and then none may be given up. Nor is work that takes over 15 minutes to end a node. A new leader starts the count again.
 

@@ -7,4 +7,4 @@ Case `breakout-replacing-export-fills-disk`. Found by a tester, which is a model
 - **Fix:** If the disk fills, the export decides again, by the real size of what it has written, and goes on with its finished stretches.
 - **Test:** `ParquetExportTest.anExportThatOutgrowsItsEstimateTakesTheRoomOfTheEarlierOne`
 - **Cost:** None.
-- **Left:** An earlier export could still be [deleted in vain](export-lost-to-low-estimate.md).
+- **Undone:** An earlier export could still be [deleted in vain](export-lost-to-low-estimate.md), which is worse.

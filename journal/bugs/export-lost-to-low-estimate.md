@@ -1,10 +1,10 @@
 # An earlier Parquet export was deleted for one that did not fit
 
-The rest of case `breakout-replacing-export-fills-disk`. Found by its fixer, a model.
+Cases `newuser-export-mismeasures-steps` and `newuser-export-deleted-frees-nothing`, and the rest of `breakout-replacing-export-fills-disk`. Found by a fixer and a tester, both models.
 
-- **How it showed:** If the estimate of the new files fitted in the earlier export's room but the real files did not, the user was left with neither.
+- **How it showed:** On a disk that could not hold both exports, the user was left with neither.
 - **Cause:** A guess decided a deletion.
-- **Fix:** Before it deletes anything ahead of time, the export makes its missing files without keeping them, and counts their blocks.
-- **Test:** `ParquetExportTest.anExportThatCannotFitLeavesTheEarlierOneThoughItsEstimateFits`. Its stand-in for a full disk, and that of `anExportThatOutgrowsItsEstimateTakesTheRoomOfTheEarlierOne`, now fails only writes to files.
-- **Cost:** An export that needs the earlier one's room takes up to twice as long. Another program can still fill the disk after the deletion.
-- **Rejected:** Never deleting early is simpler, but refuses exports that 0.5.0 wrote.
+- **What failed:** Measuring the new files first. A tester broke that twice: the table of steps is larger than assumed, and deleting an open or linked file frees nothing.
+- **Fix:** Nothing is deleted until the new export is written. Where room is short, a note tells the user to delete the earlier one.
+- **Test:** `ParquetExportTest.anExportThatCannotFitLeavesTheEarlierOneThoughItsEstimateFits`, `anEarlierExportGoesOnlyForOneThatIsWritten`
+- **Cost:** An export that fits only in the earlier one's room now fails, which 0.5.0 wrote. So `breakout-replacing-export-fills-disk` shows again, and the controls of the two other cases fail. The tests that demanded the early deletion now demand the opposite or are gone. Nobody else has checked that.

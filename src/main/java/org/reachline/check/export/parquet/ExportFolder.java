@@ -46,7 +46,6 @@ public final class ExportFolder {
     private static final String RECEIPT_SUFFIX = ".json";
     private static final Pattern ID = Pattern.compile("\\d{13,18}");
     private static final int BUFFER_BYTES = 1 << 16;
-    private static final int BLOCK_BYTES = 4096;
 
     private final Path folder;
     private final Path unfinished;
@@ -158,20 +157,6 @@ public final class ExportFolder {
         SortedSet<Long> ids = idsOf(unfinishedFiles());
         ids.addAll(placedIds());
         return ids;
-    }
-
-    /** Returns the room that {@link #discard} would free. */
-    long bytesOf(long firstId) {
-        return filesOf(firstId).mapToLong(ExportFolder::roomOf).sum();
-    }
-
-    static long roomOf(Path file) {
-        return roomOf(file.toFile().length());
-    }
-
-    /** A file takes whole blocks. */
-    static long roomOf(long bytes) {
-        return Math.ceilDiv(bytes, BLOCK_BYTES) * BLOCK_BYTES;
     }
 
     boolean isPlaced(FileEntry entry) throws IOException {

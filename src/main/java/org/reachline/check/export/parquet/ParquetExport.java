@@ -5,12 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileLock;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,7 +26,7 @@ import org.reachline.states.numbered.IdRange;
  *
  * <ul>
  *   <li>It keeps the stretches that an earlier export of the same graph has finished, once it has checked their files.
- *   <li>Its files get their places only when all of them are written. An earlier export stays whole until then, if the disk can hold both.
+ *   <li>Its files get their places only when all of them are written. An earlier export stays whole until then.
  *   <li>Several processes may write different states into one folder. Whichever finds all stretches in their places adds the manifest.
  * </ul>
  */
@@ -41,10 +38,6 @@ public final class ParquetExport {
     private static final int LEAST_STRETCHES = 64;
 
     private static final int LEAST_STATES_OF_A_STRETCH = 1 << 16;
-
-    private static final long FULL_BELOW_BYTES = 16 << 20;
-
-    private static final long RECEIPT_ROOM = ExportFolder.roomOf(1);
 
     private final ExportFolder folder;
     private final StretchWriter writer;
@@ -92,21 +85,8 @@ public final class ParquetExport {
     }
 
     private Written run(ExportLocks locks, OptionalLong edges) throws IOException {
-        try {
-            return attempt(locks, edges, false);
-        } catch (IOException | UncheckedIOException failure) {
-            // Java tells the cause only in words, so the room that is left decides whether the disk is full.
-            if (watch.roomAt(folder.path()) >= FULL_BELOW_BYTES
-                    || folder.placedIds().stream().noneMatch(this::isOwn)) {
-                throw failure;
-            }
-            return attempt(locks, edges, true);
-        }
-    }
-
-    private Written attempt(ExportLocks locks, OptionalLong edges, boolean diskWasFull) throws IOException {
         Optional<Written> before = wholeGraph();
-        List<StretchReceipt> own = before.isPresent() ? List.of() : writeShare(locks, diskWasFull);
+        List<StretchReceipt> own = before.isPresent() ? List.of() : writeShare();
         try (FileLock _ = locks.awaitTurn()) {
             ExportOwnership.require(folder);
             // Another process may have completed the folder with what an earlier one had written of this share.
@@ -139,7 +119,7 @@ public final class ParquetExport {
     }
 
     /** Writes the drafts of the stretches that are missing, and returns the receipts of the whole share. */
-    private List<StretchReceipt> writeShare(ExportLocks locks, boolean diskWasFull) throws IOException {
+    private List<StretchReceipt> writeShare() throws IOException {
         List<StretchReceipt> receipts = folder.receipts();
         checkArgument(
                 share.equals(all)
@@ -163,61 +143,13 @@ public final class ParquetExport {
                 .toList();
         long left = missing.stream().mapToLong(IdRange::size).sum();
         long bytes = left == 0 ? 0 : Math.round(bytesPerState(own) * left);
-        // Some file systems show the room of deleted files only later.
-        watch.begin(left, bytes, makeRoom(bytes, missing, own, locks, diskWasFull) ? null : folder.path());
+        if (2 * bytes > watch.roomAt(folder.path()) && !staleIds(own).isEmpty()) {
+            watch.note(
+                    "the earlier export stays until this one is whole; delete it first if the disk cannot hold both");
+        }
+        watch.begin(left, bytes, folder.path());
         own.addAll(forEach(missing, this::write));
         return own;
-    }
-
-    /** Deletes the earlier files ahead of their time if the new ones fit in their room, but not beside them. Returns whether it has. */
-    private boolean makeRoom(
-            long estimate, List<IdRange> missing, List<StretchReceipt> own, ExportLocks locks, boolean diskWasFull)
-            throws IOException {
-        if (estimate <= watch.roomAt(folder.path()) && !diskWasFull) {
-            return false;
-        }
-        List<Path> replaced = own.stream()
-                .flatMap(receipt -> receipt.files().stream())
-                .filter(file -> Files.exists(folder.draftOf(file.path())))
-                .map(file -> folder.path().resolve(file.path()))
-                .toList();
-        long freed = staleIds(own).stream().mapToLong(folder::bytesOf).sum()
-                + replaced.stream().mapToLong(ExportFolder::roomOf).sum();
-        if (freed == 0
-                || estimate - freed > watch.roomAt(folder.path())
-                || measure(missing, own) - freed > watch.roomAt(folder.path())) {
-            return false;
-        }
-        watch.note("deleting the earlier export first, since the disk cannot hold both");
-        try (FileLock _ = locks.awaitTurn()) {
-            ExportOwnership.require(folder);
-            discardAllBut(own);
-            for (Path file : replaced) {
-                Files.deleteIfExists(file);
-            }
-        }
-        return true;
-    }
-
-    /**
-     * Returns the room that the rest of the export will take, by making its files without keeping them. The table of steps is
-     * made from the lists while they exist, and is no larger than they are together.
-     */
-    private long measure(List<IdRange> missing, List<StretchReceipt> written) {
-        watch.note("measuring whether the new export fits in place of the earlier one");
-        List<Long> sizes = forEach(missing, ids -> {
-            CountingOutputStream states = new CountingOutputStream(OutputStream.nullOutputStream());
-            CountingOutputStream edges = new CountingOutputStream(OutputStream.nullOutputStream());
-            CountingOutputStream steps = new CountingOutputStream(OutputStream.nullOutputStream());
-            var _ = writer.write(ids, states, edges, steps);
-            return RECEIPT_ROOM
-                    + Stream.of(states, edges, steps)
-                            .mapToLong(file -> ExportFolder.roomOf(file.getCount()))
-                            .sum()
-                    + steps.getCount();
-        });
-        return sizes.stream().mapToLong(Long::longValue).sum()
-                + written.stream().mapToLong(receipt -> receipt.steps().bytes()).sum();
     }
 
     /** Once half of the share is written, its files tell more than a sample does. */

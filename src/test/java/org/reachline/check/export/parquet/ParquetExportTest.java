@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,7 +179,7 @@ class ParquetExportTest {
     }
 
     @Test
-    void anEarlierExportGoesOnlyForOneThatIsWrittenOrNeedsItsRoom() throws IOException, SQLException {
+    void anEarlierExportGoesOnlyForOneThatIsWritten() throws IOException, SQLException {
         try (NumberedGraph small = KeptGraphs.of(Models.PUSHER, folder);
                 NumberedGraph large = KeptGraphs.of(RACKS, folder)) {
             ExportWatch fullDisk = new ExportWatch(_ -> {}, _ -> 0);
@@ -193,36 +192,9 @@ class ParquetExportTest {
             assertHoldsOnlyThePusher();
 
             export(large, Integer.MAX_VALUE, EDGES);
-            export(new GraphStretches(small), new IdRange(0, small.states()), fullDisk);
-            assertHoldsOnlyThePusher();
-        }
-    }
-
-    @Test
-    void anExportThatOutgrowsItsEstimateTakesTheRoomOfTheEarlierOne() throws IOException {
-        Path manifest = folder.resolve("graph/manifest.json");
-        try (NumberedGraph earlier = KeptGraphs.of(RACKS.replace("Run", "Old"), folder);
-                NumberedGraph graph = KeptGraphs.of(RACKS, folder)) {
-            export(earlier, Integer.MAX_VALUE, EDGES);
-            StretchWriter real = new GraphStretches(graph);
-            AtomicBoolean full = new AtomicBoolean();
-            StretchWriter filling = Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> {
-                if (method.getName().equals("write")
-                        && ((IdRange) arguments[0]).end() == graph.states()
-                        && arguments[1] instanceof BufferedOutputStream
-                        && Files.exists(manifest)) {
-                    full.set(true);
-                    throw new IOException("No space left on device");
-                }
-                return method.getName().equals("estimateBytes") ? Long.valueOf(1) : method.invoke(real, arguments);
-            });
-
-            export(
-                    filling,
-                    new IdRange(0, graph.states()),
-                    new ExportWatch(_ -> {}, _ -> full.get() ? 0 : Long.MAX_VALUE));
-
-            assertThat(manifest).content().contains(real.graph());
+            assertThatThrownBy(() -> export(new GraphStretches(small), new IdRange(0, small.states()), fullDisk))
+                    .hasMessageContaining("has room for only");
+            assertThat(export(large, written.size(), EDGES).complete()).isTrue();
         }
     }
 
@@ -234,12 +206,7 @@ class ParquetExportTest {
             StretchWriter real = new GraphStretches(large);
             StretchWriter tooLarge =
                     Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> switch (method.getName()) {
-                        case "write" -> {
-                            if (arguments[1] instanceof BufferedOutputStream) {
-                                throw new IOException("No space left on device");
-                            }
-                            yield method.invoke(real, arguments);
-                        }
+                        case "write" -> throw new IOException("No space left on device");
                         case "estimateBytes" -> 1L;
                         default -> method.invoke(real, arguments);
                     });

@@ -51,6 +51,9 @@ public final class LogSpool extends OutputStream {
         inGap = !fits;
         if (keepsUp) {
             notifyAll();
+        }
+        // A virtual thread's timed wait needs a further thread, and never ends if that cannot be started.
+        if (keepsUp && !Thread.currentThread().isVirtual()) {
             try {
                 wait(PATIENCE_MILLIS);
             } catch (InterruptedException _) {

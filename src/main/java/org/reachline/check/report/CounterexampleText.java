@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.commons.text.WordUtils;
@@ -75,7 +76,12 @@ final class CounterexampleText {
         try {
             model = playback.get().model();
         } catch (UntoldStepsException untold) {
-            return storedSteps(counterexample, untold);
+            return withEndings(
+                    storedSteps(counterexample),
+                    alike,
+                    one -> one.loop() == null
+                            ? List.of(untold.note())
+                            : List.of(Endings.repeatsFrom(one.loop()), untold.note()));
         }
         TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
         Playback.End end = playback.get()
@@ -83,13 +89,21 @@ final class CounterexampleText {
                         counterexample,
                         step -> addUnlessLeftOut(
                                 table, counterexample, step.number(), () -> addRows(table, model, step)));
-        List<String> lines = new ArrayList<>(table.lines());
-        List<String> reasons = reasons(model, counterexample, end);
+        return withEndings(
+                table,
+                alike,
+                one -> end.fault() == null ? Endings.explain(model, one, end.state()) : List.of(end.fault()));
+    }
+
+    private static List<String> withEndings(
+            TextTable steps, List<Counterexample> alike, Function<Counterexample, List<String>> ending) {
+        List<String> lines = new ArrayList<>(steps.lines());
+        List<String> reasons = reasons(ending.apply(alike.getFirst()));
         lines.add("In the last state:");
         lines.addAll(reasons);
         for (Counterexample further : Iterables.limit(Iterables.skip(alike, 1), MOST_FURTHER_FINDINGS)) {
             lines.add("The same steps show: " + Endings.title(further));
-            reasons(model, further, end).stream()
+            reasons(ending.apply(further)).stream()
                     .filter(reason -> !reasons.contains(reason))
                     .forEach(lines::add);
         }
@@ -101,7 +115,7 @@ final class CounterexampleText {
     }
 
     /** A result has each step's wait and what fired. Only the model tells what that changed. */
-    private static List<String> storedSteps(Counterexample counterexample, UntoldStepsException untold) {
+    private static TextTable storedSteps(Counterexample counterexample) {
         TextTable table = new TextTable(">Step", ">Time", "Fired", "");
         int count = 0;
         long time = 0;
@@ -110,9 +124,7 @@ final class CounterexampleText {
             String[] row = {Wording.number(++count), Wording.number(time), Step.action(entry), ""};
             addUnlessLeftOut(table, counterexample, count, () -> table.add(row));
         }
-        List<String> lines = new ArrayList<>(table.lines());
-        lines.add(untold.note());
-        return lines;
+        return table;
     }
 
     private static void addUnlessLeftOut(TextTable table, Counterexample counterexample, int step, Runnable addRows) {
@@ -125,9 +137,7 @@ final class CounterexampleText {
         }
     }
 
-    private static List<String> reasons(Model model, Counterexample counterexample, Playback.End end) {
-        List<String> all =
-                end.fault() == null ? Endings.explain(model, counterexample, end.state()) : List.of(end.fault());
+    private static List<String> reasons(List<String> all) {
         List<String> lines = new ArrayList<>();
         all.stream().limit(MOST_REASONS).forEach(reason -> lines.add("  " + reason));
         if (all.size() > MOST_REASONS) {

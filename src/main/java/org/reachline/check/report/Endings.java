@@ -74,11 +74,15 @@ public final class Endings {
         };
     }
 
+    static String repeatsFrom(int loop) {
+        return "the steps from " + Wording.number(loop + 1L) + " on repeat for ever";
+    }
+
     private static List<String> whereItEnds(Model model, Counterexample counterexample, State end) {
         List<String> lines = new ArrayList<>();
         Interpreter interpreter = new Interpreter(model);
         if (counterexample.loop() != null) {
-            lines.add("the steps from " + Wording.number(counterexample.loop() + 1L) + " on repeat for ever");
+            lines.add(repeatsFrom(counterexample.loop()));
         } else if (interpreter.longestWait(end) == Long.MAX_VALUE) {
             lines.add("nothing falls due any more");
         }

@@ -9,6 +9,6 @@ public final class UntoldStepsException extends RuntimeException {
     }
 
     String note() {
-        return "The places cannot be shown without the model: " + getMessage();
+        return "the places cannot be shown without the model: " + getMessage();
     }
 }

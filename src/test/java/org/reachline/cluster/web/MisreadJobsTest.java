@@ -129,6 +129,17 @@ class MisreadJobsTest {
         assertThat(output.toString()).containsPattern("1 +2 +lamp.flash").contains("this number comes to 2147483648");
     }
 
+    @Test
+    void aStoredLoopIsToldThoughItsModelIsNowRefused() {
+        String model = LAMP + "property dark : lamp.lit leads to not lamp.lit\n";
+        add("old", Models.sources(model));
+        Sources refused = Models.sources(model + "module Unused { place p = 2147483647 + 1 }");
+        jobs.submissions.put("old", new Submission("old", "ada", "old.tnces", refused, CheckOptions.DEFAULT));
+
+        assertThat(run("result", "old")).isEqualTo(1);
+        assertThat(output.toString()).contains("on repeat for ever", "this number comes to 2147483648");
+    }
+
     private void add(String job, Sources sources) {
         try (LocalChecker checker = new LocalChecker(folder.resolve("data"), 1, 1 << 28)) {
             jobs.results.put(

@@ -13,7 +13,6 @@ import org.reachline.check.Result;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.KnownByName;
-import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
@@ -74,10 +73,8 @@ final class ResultCommand implements Callable<Integer> {
                         }
                         return result;
                     }),
-                    job -> summaryOf(job, client)
-                            .map(JobSummary::owner)
-                            .filter(owner -> !owner.equals(Submitter.ownerOf(client)))
-                            .orElse(""));
+                    job -> summaryOf(job, client).map(JobSummary::owner).orElse(""));
+
             jobs.stream().filter(unanswered::contains).forEach(job -> mentionOtherEndings(job, client));
             return exitCode;
         }

@@ -70,14 +70,18 @@ public final class Submitter implements AutoCloseable {
         Sources all = files.withAgainst(old);
         client.requireNoCredentialsIn(all);
         PackedSources sources = packer.pack(all);
-        return client.submit(JobSpec.of(UUID.randomUUID().toString(), ownerOf(client), model, options, sources)
+        return client.submit(JobSpec.of(
+                                UUID.randomUUID().toString(),
+                                client.tokenHolder().orElse(user()),
+                                model,
+                                options,
+                                sources)
                         .asQuery(files.holdQuery()))
                 .thenApply(job -> new Submitted(job, sources));
     }
 
-    /** Returns the owner of the jobs that this command submits. */
-    public static String ownerOf(ClusterClient client) {
-        return client.tokenHolder()
-                .orElse(Objects.requireNonNullElse(System.getenv("REACHLINE_OWNER"), System.getProperty("user.name")));
+    /** Returns who runs this command, unless a token says so. */
+    public static String user() {
+        return Objects.requireNonNullElse(System.getenv("REACHLINE_OWNER"), System.getProperty("user.name"));
     }
 }

@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.JUnitReport;
 import org.reachline.cli.checking.InputFiles;
+import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
@@ -72,17 +73,17 @@ public final class Reporting {
      * code.
      */
     public <T> int report(CommandLine command, List<T> models, Function<T, Ticket> start) throws IOException {
-        return report(command, models, start, _ -> "");
+        return report(command, models, start, _ -> Submitter.user());
     }
 
     /**
-     * The same for jobs that may be those of others. {@code otherOwner} names that one by a job's id, and is empty for the user's own.
+     * The same for jobs that may be those of others. {@code ownerOfJob} takes a job's id.
      * Only the ticket of a job that is given by its id may fail.
      */
     public <T> int report(
-            CommandLine command, List<T> jobs, Function<T, Ticket> start, UnaryOperator<String> otherOwner)
+            CommandLine command, List<T> jobs, Function<T, Ticket> start, UnaryOperator<String> ownerOfJob)
             throws IOException {
-        TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces, otherOwner);
+        TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces, ownerOfJob);
         try (Spool spool = new Spool();
                 OutputFile junitFile = junit == null ? null : new OutputFile(junit, OutputKind.JUNIT)) {
             ReportWriter writer =

@@ -38,11 +38,11 @@ final class TraceFolder {
             Pattern.compile("[^./]+\\.[^./]+\\.(deadlock|(invariant|property)-[^./]*)(\\.\\d+)?\\.json");
 
     private final Path folder;
-    private final UnaryOperator<String> otherOwner;
+    private final UnaryOperator<String> ownerOfJob;
     private final Set<String> used = new HashSet<>();
 
-    TraceFolder(Path folder, UnaryOperator<String> otherOwner) throws IOException {
-        this.otherOwner = otherOwner;
+    TraceFolder(Path folder, UnaryOperator<String> ownerOfJob) throws IOException {
+        this.ownerOfJob = ownerOfJob;
         this.folder = Files.createDirectories(folder);
     }
 
@@ -98,7 +98,7 @@ final class TraceFolder {
         } catch (InvalidPathException _) {
             // The API takes any text as a model's name.
         }
-        return otherOwner.apply(traces.job()) + "\n" + model;
+        return ownerOfJob.apply(traces.job()) + "\n" + model;
     }
 
     private boolean tryToWrite(String name, String origin, String json) throws IOException {

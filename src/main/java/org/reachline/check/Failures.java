@@ -28,6 +28,11 @@ public final class Failures {
         return hasReason(failure, NoVerdictException.Reason.OUT_OF_MEMORY);
     }
 
+    /** Java tells that from a full heap only by these words. */
+    public static boolean isLackOfThreads(String cause) {
+        return cause.contains("unable to create native thread");
+    }
+
     public static boolean isCancellation(Throwable failure) {
         return hasReason(failure, NoVerdictException.Reason.CANCELLED);
     }

@@ -46,11 +46,6 @@ public final class FailureBudget {
 
     private int spent;
 
-    /** Whether this describes {@link Failure#NO_THREADS}. Java tells that from a full heap only by these words. */
-    public static boolean isLackOfThreads(String cause) {
-        return cause.contains("unable to create native thread");
-    }
-
     /** Records a failure, and tells whether the work may be tried again. */
     public boolean spend(Failure failure) {
         spent += failure.cost;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.check.Failures;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.policy.Entitlement;
@@ -304,7 +305,7 @@ final class Attempts {
 
     /** A local check does not pause between attempts, so it cannot wait for threads. */
     private boolean lacksThreads(String cause) {
-        return !fleet.local && FailureBudget.isLackOfThreads(cause);
+        return !fleet.local && Failures.isLackOfThreads(cause);
     }
 
     /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */

@@ -3,6 +3,7 @@ package org.reachline.cluster.schedule;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import org.reachline.check.Failures;
 import org.reachline.cluster.policy.FailureBudget;
 
 /**
@@ -21,7 +22,7 @@ final class DriverFailures {
     /** Records a failure on a node that still drives the job, and tells whether it may be tried again. */
     boolean add(WorkerHost host, String cause, long nowMillis) {
         nodes.add(host.peer().name());
-        if (FailureBudget.isLackOfThreads(cause)) {
+        if (Failures.isLackOfThreads(cause)) {
             pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
             retryAtMillis = nowMillis + pauseMillis;
             return budget.spend(FailureBudget.Failure.NO_THREADS);

@@ -170,7 +170,7 @@ class SchedulingTest {
     }
 
     @Test
-    void anEndlessTaskOnEveryCoreIsSuspendedForAnotherOwnersTask() {
+    void anEndlessTaskOnEveryCoreIsSuspendedForAnownerOfJobsTask() {
         Simulation cluster = Simulation.settled(4);
         cluster.submit(
                 "ann",

@@ -89,7 +89,7 @@ class StarvationTest {
     }
 
     @Test
-    void aSpreadTaskGetsATurnBesideAnotherOwnersEndlessOnes() {
+    void aSpreadTaskGetsATurnBesideAnownerOfJobsEndlessOnes() {
         Simulation cluster = Simulation.settled(2);
         cluster.submit(
                 "bob",

@@ -91,7 +91,7 @@ class SearchTeamTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 20_000, 100_000})
-    void anotherOwnerGoesOnFromATeamsSnapshot(long statesBefore) {
+    void anownerOfJobGoesOnFromATeamsSnapshot(long statesBefore) {
         MemoryPool memory = new MemoryPool(AMPLE_BYTES);
         try (Shards saved = teamAfter(statesBefore, memory);
                 Shards restored = newOwner(memory, 0)) {

@@ -145,12 +145,28 @@ final class Conclusion {
 
     /** Returns further questions, once each earlier one has been answered or given up. There are none when the result can be given. */
     List<FollowUps.Question> nextQuestions() {
+        List<FollowUps.Question> round = nextOfFindingsAndClaims();
+        return round.isEmpty()
+                ? crowded.questionsForRoutesTo(agenda.claims().entriesOfTraces(answers, exchanged.verdicts()))
+                : round;
+    }
+
+    private boolean isQuery() {
+        return parsed.properties().stream().anyMatch(Property::isQuery);
+    }
+
+    /** A query shows no findings, so they need no paths. */
+    private List<Witness> shown() {
+        return isQuery() ? List.of() : reported;
+    }
+
+    private List<FollowUps.Question> nextOfFindingsAndClaims() {
         List<FollowUps.Question> first = hasAsked
-                ? Stream.concat(lostEvents.nextQuestions().stream(), crowded.furtherQuestions(reported).stream())
+                ? Stream.concat(lostEvents.nextQuestions().stream(), crowded.furtherQuestions(shown()).stream())
                         .toList()
                 : firstQuestions();
         hasAsked = true;
-        if (parsed.properties().stream().anyMatch(Property::isQuery)) {
+        if (isQuery()) {
             first.forEach(question -> question.unanswered().accept("a query does not judge it"));
             return nextOfClaims();
         }
@@ -174,7 +190,7 @@ final class Conclusion {
         return Streams.concat(
                         faults.questions(doubts, agenda.groups(), entries).stream(),
                         lostEvents.nextQuestions().stream(),
-                        crowded.questions(reported).stream())
+                        crowded.questions(shown()).stream())
                 .toList();
     }
 

@@ -64,11 +64,20 @@ final class CrowdedPaths {
         return hasNewExits ? askForRoutes(reported).toList() : List.of();
     }
 
+    /** Takes the entries at which the traces of claims begin. No question comes twice, so it can be asked until it has none. */
+    List<FollowUps.Question> questionsForRoutesTo(List<Integer> entries) {
+        if (entries.isEmpty()) {
+            return List.of();
+        }
+        Routes routes = agenda.routesTo(entries);
+        return askForExits(exitsOnTheWayTo(entries, routes), routes.traced()).toList();
+    }
+
     private Stream<FollowUps.Question> askForRoutes(List<Witness> reported) {
         hasNewExits = false;
         Routes routes = agenda.routesTo(reported.stream().map(Witness::entry).toList());
-        List<Goal> exitsToFaults = exitsOnTheWayTo(among(reported, false), routes);
-        List<Goal> exitsToEnds = exitsOnTheWayTo(among(reported, true), routes);
+        List<Goal> exitsToFaults = exitsOnTheWayTo(Lists.transform(among(reported, false), Witness::entry), routes);
+        List<Goal> exitsToEnds = exitsOnTheWayTo(Lists.transform(among(reported, true), Witness::entry), routes);
         exitsToEnds.removeAll(new HashSet<>(exitsToFaults));
         return Stream.concat(askForExits(exitsToFaults, routes.traced()), askForExits(exitsToEnds, routes.traced()));
     }
@@ -123,12 +132,12 @@ final class CrowdedPaths {
         return findings;
     }
 
-    /** Returns the exits that were crowded out and may lie on the shortest routes to some witnesses. */
-    private List<Goal> exitsOnTheWayTo(List<Witness> witnesses, Routes routes) {
+    /** Returns the exits that were crowded out and may lie on the shortest routes to some entries. */
+    private List<Goal> exitsOnTheWayTo(List<Integer> entries, Routes routes) {
         Map<Integer, Witness> lastExits = routes.lastExits();
         ListMultimap<Integer, Witness> crowdedExits = routes.crowdedExits();
         List<Goal> crowded = new ArrayList<>();
-        Queue<Integer> pending = new ArrayDeque<>(Lists.transform(witnesses, Witness::entry));
+        Queue<Integer> pending = new ArrayDeque<>(entries);
         Set<Integer> seen = new HashSet<>();
         while (!pending.isEmpty()) {
             int entry = pending.remove();

@@ -203,12 +203,25 @@ final class PartClaims {
         return Maps.transformValues(verdicts, verdict -> fromInitialState(verdict, lastExits));
     }
 
+    /** Returns the entries whose routes {@link #join} puts before its traces. */
+    List<Integer> entriesOfTraces(List<PartAnswer> answers, Map<Integer, Verdict> exchanged) {
+        Stream<Verdict> direct = answers.stream()
+                .flatMap(answer -> addsUp
+                        ? answer.verdicts().stream()
+                        : answer.verdicts().stream().limit(asTheyAre(answer.part().configurations()).size()));
+        return laterEntries(Stream.concat(direct, exchanged.values().stream()));
+    }
+
     private Map<Integer, Witness> lastExits(Stream<Verdict> verdicts, Function<List<Integer>, Routes> routesTo) {
-        List<Integer> entries = verdicts.flatMap(verdict -> Stream.ofNullable(verdict.trace()))
+        List<Integer> entries = laterEntries(verdicts);
+        return entries.isEmpty() ? Map.of() : routesTo.apply(entries).lastExits();
+    }
+
+    private List<Integer> laterEntries(Stream<Verdict> verdicts) {
+        return verdicts.flatMap(verdict -> Stream.ofNullable(verdict.trace()))
                 .map(Verdict.Trace::entry)
                 .filter(entry -> entry != Witness.UNKNOWN_ENTRY && entry != model.initial())
                 .toList();
-        return entries.isEmpty() ? Map.of() : routesTo.apply(entries).lastExits();
     }
 
     private static Verdict sum(List<Verdict> counts) {

@@ -318,7 +318,7 @@ final class ExchangedClaimsTest {
                 .toList());
     }
 
-    private static Outcome judged(Task task) {
+    static Outcome judged(Task task) {
         State[] entries = task.entries().stream()
                 .map(entry -> State.declared(task.model(), entry))
                 .toArray(State[]::new);

@@ -1,0 +1,95 @@
+package org.reachline.check.job;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Job;
+import org.reachline.check.Result;
+import org.reachline.check.ScriptedRunner;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.Models;
+
+/** Jobs whose traces may have 100 moves, so that the path to the exit to B leaves no room for that to C. */
+final class CrowdedPathsTest {
+    private static final String LINE = """
+            module Order(n) { place todo = n, made
+              transition make : todo[1, inf] -> made  transition again : n * made[1, inf] -> n * todo }
+            configuration A { instance o : Order(90) }
+            configuration B { instance o : Order(1) }
+            configuration C { instance o : Order(2) %s }
+            initial A
+            switch toB : A -> B when o.made >= 80  switch toC : A -> C when not o.todo
+            """;
+    private static final String INVARIANT = "invariant some : o.todo";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", INVARIANT})
+    void aQueryAsksAgainForItsRoute(String invariant) {
+        assertThat(witnessOf(Models.sources(LINE.formatted(invariant)).withQuery("in C")).trace())
+                .hasSize(91);
+    }
+
+    @Test
+    void soDoesAFailingProperty() {
+        assertThat(witnessOf(Models.sources(LINE.formatted("") + "property never : AG not in C")).trace())
+                .hasSize(91);
+        assertThat(witnessOf(Models.sources(LINE.formatted("property some : AG o.todo"))).trace())
+                .hasSize(93);
+    }
+
+    @Test
+    void aCompleteJobAsksAgainForTheRouteToAFinding() {
+        Result result = check(Models.sources(LINE.formatted(INVARIANT)), CheckOptions.DEFAULT);
+
+        assertThat(((Result.Complete) result).counterexamples().getFirst().trace()).hasSize(93);
+    }
+
+    @Test
+    @KnownIssue(because = "a job that stops asks for no path again", failsWith = "[the trace of the stopped job]")
+    void soDoesAJobThatStops() {
+        CheckOptions failFast = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, true, 5_000);
+
+        Result result = check(Models.sources(LINE.formatted(INVARIANT)), failFast);
+
+        assertThat(((Result.Stopped) result).counterexample().trace())
+                .as("the trace of the stopped job")
+                .hasSize(93);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a verdict knows its configuration only from its trace",
+            failsWith = "expected: \"C\" but was: \"A\"")
+    void aQueryNamesTheRightConfigurationWithoutItsTrace() {
+        String tooFar = LINE.formatted("").replace("Order(90)", "Order(150)");
+
+        assertThat(witnessOf(Models.sources(tooFar).withQuery("in C")).configuration())
+                .isEqualTo("C");
+    }
+
+    private static Counterexample witnessOf(Sources sources) {
+        Result.Complete result = (Result.Complete) check(sources, CheckOptions.DEFAULT);
+        return requireNonNull(result.properties().getLast().counterexample());
+    }
+
+    private static Result check(Sources sources, CheckOptions options) {
+        ScriptedRunner runner = new ScriptedRunner(0, ExchangedClaimsTest::judged);
+        Job job = JobDriver.start(
+                JobLabel.of("line", "1", Duration.ZERO),
+                ModelReader.parse(sources),
+                options,
+                runner,
+                Runnable::run,
+                new TraceBudget(100));
+        runner.answerAll(_ -> true);
+        return job.result().resultNow();
+    }
+}

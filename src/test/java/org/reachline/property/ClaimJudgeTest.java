@@ -33,6 +33,7 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.CyclingLines;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
@@ -147,6 +148,31 @@ class ClaimJudgeTest {
 
         assertThat(turns).containsSubsequence(1, 2, 1);
         assertThat(verdicts).extracting(verdict -> verdict.value().intValue()).containsExactly(2 * pieces - 1, 1);
+    }
+
+    /** One search goes back through all 20,000 pieces, and the other through one. */
+    @Test
+    @KnownIssue(because = "a claim cannot give way within a search", failsWith = "[the claims that are decided first]")
+    void aClaimThatIsSlowInOneSearchGivesWayToo() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module M { place todo = 20000, made  transition make : todo -> made }
+                configuration C { instance m : M }
+                property slow : E[m.todo U m.made == 20000]  property quick : E[m.todo U m.made == 1]
+                """));
+        Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+        Interpreter interpreter = new Interpreter(task.model());
+        List<List<Boolean>> decided = new ArrayList<>();
+        ClaimJudge.Observer noting = new ClaimJudge.Observer() {
+            @Override
+            public void judging(ClaimAtHand claim, List<Verdict> soFar) {
+                decided.add(List.copyOf(Lists.transform(soFar, verdict -> !verdict.equals(Verdict.UNDECIDED))));
+            }
+        };
+
+        assertThat(ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()), noting, false))
+                .allMatch(Verdict::holds);
+
+        assertThat(decided).as("the claims that are decided first").contains(List.of(false, true));
     }
 
     private static List<Verdict> compose(Task task, List<Integer> turns) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
@@ -17,6 +18,9 @@ import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.ExtremePair;
+import org.reachline.testing.ExtremePair.Way;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Properties of a model whose moves do not fit the memory. */
@@ -87,9 +91,10 @@ final class PropertiesOnDiskTest {
         assertThat(result.warnings()).singleElement().asString().contains("property idle holds only because");
     }
 
-    @Test
-    void whatIsReachableAndTheTimeLocksAreDecidedInTwoMegabytes() {
-        Result.Complete result = check(2 << 20, """
+    @ParameterizedTest
+    @ValueSource(longs = {1 << 20, 2 << 20})
+    void whatIsReachableAndTheTimeLocksAreDecidedInLittleMemory(long memoryBytes) {
+        Result.Complete result = check(memoryBytes, """
                 module Order { place todo = 30, done  anytime transition make : todo -> done }
                 module Loop { place start = 1, a, timer = 1  transition begin : start[1, inf] -> a
                   transition spin : a -> a  transition ring : timer[2, inf] -> timer }
@@ -103,6 +108,22 @@ final class PropertiesOnDiskTest {
         assertThat(result.failedProperties())
                 .extracting(PropertyResult::name)
                 .containsExactlyInAnyOrder("no_time_lock", "stops", "few", "overflows");
+    }
+
+    /** Both models have the same states. The first is judged in half of this memory, and the second not in twice as much. */
+    @Test
+    @KnownIssue(
+            because = "a long wait takes more memory with each switch that can come meanwhile",
+            failsWith = "[what 300 switches leave undecided]")
+    void aLongWaitNeedsLittleMoreMemoryForManySwitches() {
+        assertThat(checkLongWaitBeside(1).undecided()).isEmpty();
+        assertThat(checkLongWaitBeside(300).undecided())
+                .as("what 300 switches leave undecided")
+                .isEmpty();
+    }
+
+    private Result.Complete checkLongWaitBeside(int switches) {
+        return check(8 << 20, new ExtremePair(Way.SWITCHES, switches, Way.TIMER, 40).text(0));
     }
 
     private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {

@@ -3,6 +3,7 @@ package org.reachline.check.export.parquet;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.reachline.states.numbered.IdRange;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.testing.DuckDb;
 import org.reachline.testing.KeptGraphs;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 class ParquetExportTest {
@@ -82,6 +84,26 @@ class ParquetExportTest {
 
                 assertThat(file).hasBinaryContent(own.getBytes(ISO_8859_1));
             }
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only its footer tells who wrote a Parquet file",
+            failsWith = "[the other program's file is still there]")
+    void anotherProgramsUnreadableFileUnderAListedNameStays() throws IOException {
+        Path file = folder.resolve("graph/states/0000000000000.parquet");
+        String foreign = "PAR1, and the first rows of a table whose writer was interrupted";
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            export(graph, 1, 9);
+            Files.writeString(file, foreign, ISO_8859_1);
+
+            Throwable refusal = catchThrowable(() -> export(graph, Integer.MAX_VALUE, 9));
+
+            assertThat(Files.readString(file, ISO_8859_1).equals(foreign))
+                    .as("the other program's file is still there")
+                    .isTrue();
+            assertThat(refusal).hasMessageContaining("is no file of an export");
         }
     }
 

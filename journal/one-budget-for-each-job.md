@@ -32,6 +32,7 @@ It still reads both models again: to hold them would double the heap of every wa
 `LocalJob` now shields whatever waits for its result.
 
 **Still open.** The engines' tables for each configuration and thread are not charged to `--memory`. So 25,000 configurations in one task get no verdict in 256 MB, nor do 90,000 local properties in a heap of 400 MB. No node ends.
+`LargeTasksTest` shows the uncharged tables, and that the work for local properties grows with the square of the instances.
 
 **Tests.** `JobBudgetTest`, `BudgetedPhasesTest`, `LocalJobTest`, `ExtremePairsTest`, `KeptPlacesTest.allWhoDecodeATaskShareOneCopy`, `ClusterJobTest.anOverdueJobEndsThoughItsNodeIsTooBusyToReadItAgain`.
 

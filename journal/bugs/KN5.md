@@ -7,4 +7,4 @@ Case `KN5`. Found by a model that read the project's records.
 - **Fix:** Within a kind, formulas with fewer searches come first, and markings come before moves. The loops whose length depends on the states pay into a `ClaimTurn`: fixed points of fairness and of idle switches, and the layers of a composed wait. After 64 rounds or 8,192 layers, a claim goes to the back of the queue, and its next turn is 16 times as long. The last one left has no limit.
 - **Test:** `ClaimJudgeTest`: `aQuickClaimDoesNotWaitForASlowOneOfItsKind`, `aClaimThatProvesSlowGivesWayToOneOfTheSameForm` and `whatTheMarkingsTellIsJudgedBeforeAnyMoveIsListed`.
 - **Cost:** A claim that gives way begins again, so it can take up to about twice as many rounds.
-- **What failed, or is left:** Judging the others in the middle of a slow one would repeat nothing, but would hold the sets of all slow ones at once. A single long search cannot give way.
+- **What failed, or is left:** Judging the others in the middle of a slow one would repeat nothing, but would hold the sets of all slow ones at once. A single long search cannot give way (`aClaimThatIsSlowInOneSearchGivesWayToo`).

@@ -33,10 +33,15 @@ final class LargeTasksTest {
             because = "the tables for each configuration and thread are not charged to --memory",
             failsWith = "[the heap that the pool does not know of]")
     void theTablesOfManyConfigurationsCountAsMemory() {
-        byte[] task = CanonicalTask.of(task("""
+        byte[] task = CanonicalTask.of(
+                        task(
+                                """
                         module M { place a = 1, b  transition t : a[1, inf] -> b }  module Z { place done = 1 }
                         initial C0  configuration C4000 { instance z : Z }  property p : m.a leads to z.done
-                        """ + lines(4_000, "configuration C%1$d { instance m : M }  urgent switch s%1$d : C%1$d -> C%2$d when m.b")))
+                        """
+                                        + lines(
+                                                4_000,
+                                                "configuration C%1$d { instance m : M }  urgent switch s%1$d : C%1$d -> C%2$d when m.b")))
                 .bytes();
 
         long beforeBytes = usedHeapBytes();
@@ -56,7 +61,9 @@ final class LargeTasksTest {
         var _ = bytesToJudge(25);
         long fewBytes = bytesToJudge(25);
 
-        assertThat(bytesToJudge(200)).as("the work for eight times the instances").isLessThan(12 * fewBytes);
+        assertThat(bytesToJudge(200))
+                .as("the work for eight times the instances")
+                .isLessThan(12 * fewBytes);
     }
 
     private static long unchargedBytesWhileOpen(byte[] task) {
@@ -84,9 +91,10 @@ final class LargeTasksTest {
                 configuration Line { instance scan : Scan  %s }
                 """.formatted(lines(instances, "instance v%d : Valve")));
         Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
-        return Allocations.of(() -> assertThat(composer.compose(task, _ -> {}).outcome().verdicts())
-                .hasSize(instances)
-                .allMatch(Verdict::holds));
+        return Allocations.of(
+                () -> assertThat(composer.compose(task, _ -> {}).outcome().verdicts())
+                        .hasSize(instances)
+                        .allMatch(Verdict::holds));
     }
 
     /** Each line is filled in with its number and the next. */

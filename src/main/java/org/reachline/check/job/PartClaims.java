@@ -208,7 +208,8 @@ final class PartClaims {
         Stream<Verdict> direct = answers.stream()
                 .flatMap(answer -> addsUp
                         ? answer.verdicts().stream()
-                        : answer.verdicts().stream().limit(asTheyAre(answer.part().configurations()).size()));
+                        : answer.verdicts().stream()
+                                .limit(asTheyAre(answer.part().configurations()).size()));
         return laterEntries(Stream.concat(direct, exchanged.values().stream()));
     }
 

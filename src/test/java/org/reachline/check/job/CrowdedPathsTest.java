@@ -33,15 +33,18 @@ final class CrowdedPathsTest {
     @ParameterizedTest
     @ValueSource(strings = {"", INVARIANT})
     void aQueryAsksAgainForItsRoute(String invariant) {
-        assertThat(witnessOf(Models.sources(LINE.formatted(invariant)).withQuery("in C")).trace())
+        assertThat(witnessOf(Models.sources(LINE.formatted(invariant)).withQuery("in C"))
+                        .trace())
                 .hasSize(91);
     }
 
     @Test
     void soDoesAFailingProperty() {
-        assertThat(witnessOf(Models.sources(LINE.formatted("") + "property never : AG not in C")).trace())
+        assertThat(witnessOf(Models.sources(LINE.formatted("") + "property never : AG not in C"))
+                        .trace())
                 .hasSize(91);
-        assertThat(witnessOf(Models.sources(LINE.formatted("property some : AG o.todo"))).trace())
+        assertThat(witnessOf(Models.sources(LINE.formatted("property some : AG o.todo")))
+                        .trace())
                 .hasSize(93);
     }
 
@@ -49,7 +52,8 @@ final class CrowdedPathsTest {
     void aCompleteJobAsksAgainForTheRouteToAFinding() {
         Result result = check(Models.sources(LINE.formatted(INVARIANT)), CheckOptions.DEFAULT);
 
-        assertThat(((Result.Complete) result).counterexamples().getFirst().trace()).hasSize(93);
+        assertThat(((Result.Complete) result).counterexamples().getFirst().trace())
+                .hasSize(93);
     }
 
     @Test

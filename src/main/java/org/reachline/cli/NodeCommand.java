@@ -70,11 +70,17 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config =
                 new NodeConfig(cluster, self, listenHost, data, limits.threads(), limits.memoryBytes(), kept);
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
-        LogSpool.takeOverStandardError();
+        LogSpool spool = LogSpool.takeOverStandardError();
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
                 var _ = warms ? WarmUp.start(data, config.memoryBytes(), node::idle) : null) {
-            Runtime.getRuntime().addShutdownHook(new Thread(node::handOver, "farewell"));
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(
+                            () -> {
+                                node.handOver();
+                                spool.drain();
+                            },
+                            "farewell"));
             ThreadFailures.beforeHalt(node::announceFailure);
             new LastAddress(data).remember(self);
             log.info(

@@ -2,10 +2,12 @@ package org.reachline.cluster.process;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /**
  * Passes a log on by a thread of its own, so that a reader that stops reading cannot stop the node. What does not fit
@@ -16,6 +18,8 @@ public final class LogSpool extends OutputStream {
 
     /** While the reader keeps up, a line is awaited this long, so that the last words before a halt arrive. */
     private static final long PATIENCE_MILLIS = 200;
+
+    private static final Duration LONGEST_DRAIN = Duration.ofSeconds(4);
 
     private static final byte[] GAP =
             "\nWARN Lines are missing here, since the log was not being read\n".getBytes(US_ASCII);
@@ -29,8 +33,22 @@ public final class LogSpool extends OutputStream {
         Thread.ofPlatform().daemon().name("log").start(this::passOn);
     }
 
-    public static void takeOverStandardError() {
-        System.setErr(new PrintStream(new LogSpool(System.err), false, System.err.charset()));
+    public static LogSpool takeOverStandardError() {
+        LogSpool spool = new LogSpool(System.err);
+        System.setErr(new PrintStream(spool, false, System.err.charset()));
+        return spool;
+    }
+
+    /** Gives a slow reader some seconds for what is waiting, before the process ends. */
+    public synchronized void drain() {
+        Stopwatch watch = Stopwatch.createStarted();
+        try {
+            while (waiting.position() > 0 && watch.elapsed().compareTo(LONGEST_DRAIN) < 0) {
+                wait(PATIENCE_MILLIS);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override

@@ -3,11 +3,14 @@ package org.reachline.cluster.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,5 +43,23 @@ class LogSpoolTest {
             }
             assertThat(goesOn).isCompletedWithValue(true);
         }
+    }
+
+    @Test
+    void aSlowReaderGetsTheLastLines() {
+        ByteArrayOutputStream slow = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+                super.write(bytes, offset, length);
+            }
+        };
+        LogSpool spool = new LogSpool(slow);
+        spool.write('a');
+        spool.write('b');
+
+        spool.drain();
+
+        assertThat(slow.toString(UTF_8)).isEqualTo("ab");
     }
 }

@@ -25,7 +25,7 @@ public final class Venue {
     /** Nothing can be written below it, so a user without a home keeps nothing. */
     private static final Path NO_HOME = Path.of("/dev/null");
 
-    @Spec(Spec.Target.MIXEE)
+    @Spec
     private CommandSpec command;
 
     @Mixin

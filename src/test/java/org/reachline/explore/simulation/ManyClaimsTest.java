@@ -20,7 +20,7 @@ import org.reachline.testing.Models;
 class ManyClaimsTest {
     private static final int CLAIMS = 6_000;
 
-    /** The judge asks once whether another run has settled a claim, and so does each copy of all verdicts. */
+    /** The judge asks twice whether another run has settled a claim, and each copy of all verdicts once. */
     @Test
     void theVerdictsSoFarAreNotCopiedForEachClaim() {
         ParsedModel parsed = ModelReader.parse(Models.sources(
@@ -43,6 +43,6 @@ class ManyClaimsTest {
         assertThat(exploration.outcome().getNow(null).verdicts())
                 .hasSize(CLAIMS)
                 .allMatch(Verdict::holds);
-        assertThat(questions).hasValueBetween(CLAIMS, 3 * CLAIMS / 2);
+        assertThat(questions).hasValueBetween(2 * CLAIMS, 5 * CLAIMS / 2);
     }
 }

@@ -17,7 +17,7 @@ record Breach(Promise promise, String evidence) {
         RESULT_NEVER_CHANGES,
         /** One id for a key, and no second job in the list. */
         ONE_JOB_FOR_A_KEY,
-        /** Each job ends within 4 minutes of the last fault, and only the unbounded model fails. */
+        /** Each job ends within 4 minutes of the last fault and its {@link Workload#extraTimeFor extra time}, and only the unbounded model fails. */
         EVERY_JOB_ENDS,
         /** A search goes on from the last checkpoint that it saved, unless both copies of a file may be damaged. */
         RESUMES_LAST_CHECKPOINT,

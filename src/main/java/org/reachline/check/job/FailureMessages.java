@@ -78,7 +78,10 @@ record FailureMessages(
         boolean early = verdict.least() != null && verdict.least().longValueExact() < leads.least();
         return !leads.scope().hasFairness()
                 || (!early && leads.limit() == Claim.LeadsTo.NO_LIMIT)
-                || (end != null && new TraceCheck(interpreter, leads, trace()).showsNoResponse());
+                || (end != null
+                        && Interruption.unlessInterrupted(
+                                        () -> new TraceCheck(interpreter, leads, trace()).showsNoResponse())
+                                .orElse(false));
     }
 
     private String of(StateFormula formula) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.PropertyResult;
@@ -13,6 +14,7 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 
@@ -33,5 +35,42 @@ final class OwnPropertiesInterruptionTest {
             assertThat(result.message()).doesNotContain("Likely cause");
             assertThat(result.counterexample().traceLeftOut()).isNotNull();
         });
+    }
+
+    @Test
+    void anInterruptionAtAnyMomentLeavesAFairResponseItsVerdict() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+        module M { place a = 1, b  transition t : a[1, 1] -> a  transition u : b -> a }
+        configuration C { instance m : M }
+        fair m.t  property p : m.a leads to m.b within 5
+        """));
+        Interpreter interpreter = new Interpreter(parsed.model());
+        Verdict failing = new Verdict(
+                false,
+                null,
+                new Verdict.Trace(
+                        0,
+                        List.of(interpreter
+                                .edges(interpreter.initial())
+                                .getFirst()
+                                .move()),
+                        0,
+                        Witness.Path.WHOLE));
+
+        for (int polls = 0; polls < 100; polls++) {
+            AtomicInteger left = new AtomicInteger(polls);
+            List<PropertyResult> results = Interruption.call(
+                    () -> left.getAndDecrement() <= 0,
+                    () -> new OwnProperties(
+                                    parsed.model(),
+                                    parsed.properties().stream()
+                                            .filter(property -> property.name().equals("p"))
+                                            .toList(),
+                                    List.of(failing),
+                                    new TraceRoom())
+                            .results(Set.of()));
+
+            assertThat(results.getFirst().holds()).isFalse();
+        }
     }
 }

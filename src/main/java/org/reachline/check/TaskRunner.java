@@ -40,7 +40,10 @@ public interface TaskRunner {
         return CompletableFuture.completedFuture(result);
     }
 
-    /** Publishes a model's whole graph, if those of the answered tasks that cover it are kept. Tells whether the store has all its states, and never fails. */
+    /**
+     * Publishes a model's whole graph, if those of the answered tasks that cover it are kept. Tells whether the store has all its states, and never
+     * fails. A caller that no longer waits completes the future, which ends any retries.
+     */
     default CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover) {
         return CompletableFuture.completedFuture(false);
     }

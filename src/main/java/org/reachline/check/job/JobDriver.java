@@ -462,6 +462,7 @@ final class JobDriver implements Job {
                             result.complete(failure == null && kept ? complete : complete.withoutGraph()));
         } else {
             result.complete(cancelled ? label.cancelled() : last);
+            graphKept.complete(false);
         }
     }
 }

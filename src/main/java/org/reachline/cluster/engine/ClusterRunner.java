@@ -3,6 +3,7 @@ package org.reachline.cluster.engine;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +56,13 @@ public final class ClusterRunner implements TaskRunner {
     /** The runs that are under way, or that a full heap has ended. */
     private final Set<TaskRun> unanswered = ConcurrentHashMap.newKeySet();
 
+    /** The answered requests whose graphs a fault may have cost. */
+    private final Set<Scoped> lostGraphs = ConcurrentHashMap.newKeySet();
+
+    private final Multiset<Scoped> repeats = ConcurrentHashMultiset.create();
+
+    private record Scoped(RunRequest request, String scope) {}
+
     public ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this(job, requests, planner, lookups, GraphRetries.NONE);
     }
@@ -88,12 +96,11 @@ public final class ClusterRunner implements TaskRunner {
 
     /** A task that may not be shared gets a run of its own, under a name that the job's next driver would choose too. */
     private TaskRun ask(RunRequest request) {
-        RemoteRun run = new RemoteRun();
-        run.ask(
-                request,
-                Planner.mayShareResults(request.options())
-                        ? ""
-                        : job + "/" + unshared.add(Arrays.hashCode(request.task()), 1));
+        String scope = Planner.mayShareResults(request.options())
+                ? ""
+                : job + "/" + unshared.add(Arrays.hashCode(request.task()), 1);
+        RemoteRun run = new RemoteRun(new Scoped(request, scope));
+        run.ask(scope);
         return run;
     }
 
@@ -109,18 +116,36 @@ public final class ClusterRunner implements TaskRunner {
 
     @Override
     public CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover) {
-        return keepGraph(model, cover, 0);
+        CompletableFuture<Boolean> kept = new CompletableFuture<>();
+        var _ = keepGraph(model, cover, 0, kept).exceptionally(_ -> false).thenAccept(kept::complete);
+        return kept;
     }
 
-    private CompletableFuture<Boolean> keepGraph(Model model, List<CoveringTask> cover, int retries) {
+    private CompletableFuture<Boolean> keepGraph(
+            Model model, List<CoveringTask> cover, int retries, CompletableFuture<?> wanted) {
         return planner.keepGraph(model, cover)
-                .thenCompose(kept -> kept
-                                || retries == GraphRetries.MOST
-                                || !graphRetries.storeIsDisturbed().getAsBoolean()
+                .thenCompose(kept -> kept || retries == GraphRetries.MOST || wanted.isDone() || !suspectsFault()
                         ? CompletableFuture.completedFuture(kept)
-                        : CompletableFuture.completedFuture(retries + 1)
-                                .thenComposeAsync(
-                                        next -> keepGraph(model, cover, next), graphRetries.after(retries, lookups)));
+                        : CompletableFuture.completedFuture(null)
+                                .thenComposeAsync(_ -> repeatLostGraphs(wanted), graphRetries.after(retries, lookups))
+                                .thenCompose(_ -> keepGraph(model, cover, retries + 1, wanted)));
+    }
+
+    private boolean suspectsFault() {
+        return !lostGraphs.isEmpty() || graphRetries.storeIsDisturbed().getAsBoolean();
+    }
+
+    /** The runs end as soon as {@code wanted} is done. */
+    private CompletableFuture<Void> repeatLostGraphs(CompletableFuture<?> wanted) {
+        List<CompletableFuture<?>> ends = new ArrayList<>();
+        for (Scoped lost : wanted.isDone() ? List.<Scoped>of() : List.copyOf(lostGraphs)) {
+            RemoteRun run = new RemoteRun(lost);
+            var _ = wanted.whenComplete((_, _) -> run.cancel());
+            run.confirm();
+            run.ask(lost.scope() + "/" + KEEPING_GRAPH + "/" + repeats.add(lost, 1));
+            ends.add(run.answer().handle((_, failure) -> failure != null && lostGraphs.remove(lost)));
+        }
+        return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
@@ -163,16 +188,20 @@ public final class ClusterRunner implements TaskRunner {
     }
 
     private final class RemoteRun implements TaskRun {
+        private final Scoped origin;
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
-        /** Only the handling of a reply uses it. */
-        private int retries;
         /** The answer of a run that kept no graph. It stands, whatever becomes of the run that is to keep one. */
         private volatile Optional<Answer> withoutGraph = Optional.empty();
 
-        void ask(RunRequest request, String scope) {
+        RemoteRun(Scoped origin) {
+            this.origin = origin;
+        }
+
+        void ask(String scope) {
+            RunRequest request = origin.request();
             byte[] task = request.task();
             CheckOptions options = request.options();
             TaskSpec plain = TaskSpec.of(task, options, scope, Estimate.UNKNOWN, requests.isLocal());
@@ -186,17 +215,15 @@ public final class ClusterRunner implements TaskRunner {
                         && answered.took() != null) {
                     race.orElseThrow().history().accept(answered.took());
                 }
-                if (!options.keepGraph() || retries > GraphRetries.MOST || !mayYetKeepGraph(reply, given, task)) {
+                if (!options.keepGraph() || !mayYetKeepGraph(reply, given, task)) {
+                    lostGraphs.remove(origin);
                     answer.complete(given);
-                    return;
-                }
-                withoutGraph = Optional.of(given);
-                int before = retries++;
-                Runnable again = () -> ask(request, scope + "/" + KEEPING_GRAPH);
-                if (before == 0 && scope.isEmpty() && !wasAskedForGraph(reply)) {
-                    again.run();
+                } else if (scope.isEmpty() && !graphRetries.storeIsDisturbed().getAsBoolean()) {
+                    withoutGraph = Optional.of(given);
+                    ask(KEEPING_GRAPH);
                 } else {
-                    graphRetries.after(Math.max(0, before - 1), lookups).execute(again);
+                    lostGraphs.add(origin);
+                    answer.complete(given);
                 }
             });
         }

@@ -13,15 +13,18 @@ import java.util.function.BooleanSupplier;
  */
 record GraphRetries(BooleanSupplier storeIsDisturbed, Duration firstPause) {
     static final GraphRetries NONE = new GraphRetries(() -> false, Duration.ZERO);
-    static final int MOST = 3;
+    static final int MOST = 4;
 
     /** The pause outlasts the time for which the store passes over a silent node. */
     GraphRetries(BooleanSupplier storeIsDisturbed) {
         this(storeIsDisturbed, Duration.ofSeconds(12));
     }
 
-    /** Returns an executor that first waits, the longer the more retries there have been. */
+    /** Returns an executor that waits before each retry but the first, and longer each time. */
     Executor after(int retries, Executor executor) {
-        return CompletableFuture.delayedExecutor(firstPause.toMillis() << retries, TimeUnit.MILLISECONDS, executor);
+        return retries == 0
+                ? executor
+                : CompletableFuture.delayedExecutor(
+                        firstPause.toMillis() << (retries - 1), TimeUnit.MILLISECONDS, executor);
     }
 }

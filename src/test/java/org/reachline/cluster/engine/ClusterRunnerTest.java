@@ -7,12 +7,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
+import org.reachline.check.CoveringTask;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.plan.Planner;
@@ -21,6 +23,7 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
@@ -31,6 +34,9 @@ import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
 final class ClusterRunnerTest {
+    private static final CheckOptions KEEPING =
+            new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, true);
+
     private final byte[] task =
             CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
     private final Planner planner = new Planner(Store.NONE, new MemoryPool(0));
@@ -38,6 +44,7 @@ final class ClusterRunnerTest {
     private final List<String> confirmed = new ArrayList<>();
     private final List<String> withdrawn = new ArrayList<>();
     private final List<CompletableFuture<LeaderOrder.Reply>> replies = new ArrayList<>();
+    private final CompletableFuture<String> firstWithdrawn = new CompletableFuture<>();
 
     private Runnable onAsking = () -> {};
 
@@ -58,6 +65,7 @@ final class ClusterRunnerTest {
         @Override
         public void withdraw(String run) {
             withdrawn.add(run);
+            firstWithdrawn.complete(run);
         }
     };
 
@@ -156,13 +164,50 @@ final class ClusterRunnerTest {
             reply(false, true);
         };
 
-        TaskRun run = new ClusterRunner(
-                        "job", leader, planner, Runnable::run, new GraphRetries(() -> true, Duration.ZERO))
-                .start(task, new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, true));
+        ClusterRunner runner = disturbed(Duration.ZERO);
+        TaskRun run =
+                runner.start(task, new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, true));
 
         assertThat(run.answer()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(keepGraph(runner)).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(false);
         assertThat(asked).hasValueGreaterThan(GraphRetries.MOST);
         assertThat(runs).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAnswerDoesNotWaitForTheRetriesOfItsGraph(boolean workerSawFault) {
+        TaskRun run = disturbed(Duration.ofHours(1)).start(task, KEEPING);
+
+        reply(false, !workerSawFault);
+
+        assertThat(run.answer()).isCompleted();
+    }
+
+    @Test
+    void aRetryIsWithdrawnOnceTheJobNoLongerWaitsForItsGraph() {
+        ClusterRunner runner = disturbed(Duration.ZERO);
+        runner.start(task, KEEPING);
+        reply(false, true);
+        CompletableFuture<Boolean> askedAgain = new CompletableFuture<>();
+        onAsking = () -> askedAgain.complete(true);
+        CompletableFuture<Boolean> kept = keepGraph(runner);
+        assertThat(askedAgain).succeedsWithin(Duration.ofMinutes(1));
+
+        kept.complete(false);
+
+        assertThat(firstWithdrawn).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(runs.getLast());
+    }
+
+    private ClusterRunner disturbed(Duration pause) {
+        return new ClusterRunner("job", leader, planner, Runnable::run, new GraphRetries(() -> true, pause));
+    }
+
+    private static CompletableFuture<Boolean> keepGraph(ClusterRunner runner) {
+        Model model = Models.parse(Models.PUSHER);
+        List<Integer> all =
+                IntStream.range(0, model.configurations().size()).boxed().toList();
+        return runner.keepGraph(model, List.of(new CoveringTask(CanonicalTask.of(Task.of(model)), all)));
     }
 
     @Test

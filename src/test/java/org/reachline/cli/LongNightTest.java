@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Status;
 import org.reachline.platform.store.Folders;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.ReservedPorts;
 
 /** Nights whose models or results do not fit into the command's heap together, on a machine that seems to have many cores. */
@@ -65,6 +66,29 @@ class LongNightTest {
                         .expect(1)
                         .results())
                 .hasSize(40)
+                .allMatch(result -> result.status() == Status.COMPLETE);
+    }
+
+    @Test
+    void modelsWithManyArcsAreNotAllHeldAtOnce() throws Exception {
+        String arcs = ExtremeModels.repeat(200, "q# +");
+        Path night = Files.createDirectory(folder.resolve("night"));
+        for (int delay = 1; delay <= 8; delay++) {
+            Files.writeString(
+                    night.resolve(delay + ".tnces"),
+                    "module A { place %s never, p = 1  transition go : p[%d, inf] -> p %s } configuration C { %s }"
+                            .formatted(
+                                    ExtremeModels.repeat(200, "q#,"),
+                                    delay,
+                                    ExtremeModels.repeat(
+                                            200, "transition t# : %1$s 1# * never -> %1$s never".formatted(arcs)),
+                                    ExtremeModels.repeat(10, "instance a# : A")));
+        }
+
+        assertThat(run(256, "check night --data=data --memory=128m --threads=4 --json")
+                        .expect(0)
+                        .results())
+                .hasSize(8)
                 .allMatch(result -> result.status() == Status.COMPLETE);
     }
 

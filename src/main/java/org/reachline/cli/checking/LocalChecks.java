@@ -26,8 +26,11 @@ import org.reachline.platform.memory.JobBudget;
 
 /** Checks on this machine. The old model, if any, is checked once for all. */
 final class LocalChecks implements Checks {
-    /** For a place, a transition or an instance, in all the copies that a check makes. */
-    private static final long BYTES_PER_ELEMENT = 1_000;
+    /** For a place, a transition, an instance, an invariant or a property, in all the copies that a check makes. */
+    private static final long BYTES_PER_NAME = 1_000;
+
+    /** For all that the reader counts, such as an arc, a signal or a term. */
+    private static final long BYTES_PER_ELEMENT = 150;
 
     private final LocalChecker checker;
     private final CheckOptions options;
@@ -98,12 +101,14 @@ final class LocalChecks implements Checks {
 
     private static ParsedModel read(Sources sources, OpenModels.Seat seat) {
         ParsedModel parsed = ModelReader.parse(sources);
-        long elements = parsed.model().configurations().stream()
-                .mapToLong(one -> (long) one.places().size()
-                        + one.transitions().size()
-                        + one.instances().size())
-                .sum();
-        seat.weigh(sources.storedBytes() + elements * BYTES_PER_ELEMENT);
+        long names = parsed.properties().size()
+                + parsed.model().configurations().stream()
+                        .mapToLong(one -> (long) one.places().size()
+                                + one.transitions().size()
+                                + one.instances().size()
+                                + one.invariants().size())
+                        .sum();
+        seat.weigh(sources.storedBytes() + names * BYTES_PER_NAME + JobBudget.spentSoFar() * BYTES_PER_ELEMENT);
         return parsed;
     }
 

@@ -47,6 +47,11 @@ public final class JobBudget {
         Interruption.poll();
     }
 
+    /** Returns how many elements the job that this thread works for has made, or 0 if there is none. */
+    public static long spentSoFar() {
+        return CURRENT.isBound() ? CURRENT.get().spent.get() : 0;
+    }
+
     /** Does some of the job's work. */
     public <T> T call(Supplier<T> work) {
         AT_WORK.add(this);

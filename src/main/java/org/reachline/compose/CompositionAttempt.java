@@ -6,12 +6,15 @@ import com.google.common.base.Suppliers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -37,6 +40,8 @@ final class CompositionAttempt {
 
     private final Workshop workshop;
     private final Meter meter;
+    private final Set<Integer> begunClaims = new HashSet<>();
+    private boolean judged;
     private @Nullable Reachability searching;
     private @Nullable SymbolicTask running;
     private boolean searched;
@@ -114,6 +119,25 @@ final class CompositionAttempt {
         return judging;
     }
 
+    /** Whether it has given all verdicts on claims that it will give. */
+    boolean hasJudged() {
+        return judged;
+    }
+
+    /** Returns the claims that have given way and are still undecided, apart from the one at hand. */
+    WaitingClaims waitingClaims() {
+        if (judging == null || interim == null) {
+            return WaitingClaims.NONE;
+        }
+        int atHand = judging.number() - 1;
+        List<Verdict> verdicts = interim.get().verdicts();
+        return new WaitingClaims(
+                begunClaims.stream()
+                        .filter(claim -> claim != atHand && verdicts.get(claim).equals(Verdict.UNDECIDED))
+                        .collect(Collectors.toUnmodifiableSet()),
+                verdicts);
+    }
+
     /** Whether it has failed in a search for a path. */
     boolean failedInTracing() {
         return running != null && running.isTracing();
@@ -165,11 +189,13 @@ final class CompositionAttempt {
                 @Override
                 public void judging(ClaimAtHand claim, List<Verdict> soFar) {
                     judging = claim;
+                    begunClaims.add(claim.number() - 1);
                     show(counted, soFar, untracedLocks);
                 }
 
                 @Override
                 public void judged(List<Verdict> known) {
+                    judged = true;
                     show(counted, known, untracedLocks);
                     goals.findNear(tuning);
                     if (locksFirst && counted.outcome(known, Optional.empty()).missingPaths() > 0) {

@@ -60,6 +60,7 @@ final class VariableOrderRace {
     private long statesKnown;
     private boolean polling;
     private boolean begun;
+    private WaitingClaims waiting = WaitingClaims.NONE;
     private @Nullable Composition challengersOutcome;
 
     /** Unwinds an attempt that is no longer wanted. */
@@ -104,6 +105,14 @@ final class VariableOrderRace {
                 won = attemptFavourite(observer);
             } catch (Dismissed _) {
                 won = challengersOutcome;
+            } catch (NoVerdictException failure) {
+                for (int tries = waiting.indexes().size();
+                        tries > 0 && !waiting.indexes().isEmpty();
+                        tries--) {
+                    waiting = NoVerdictException.unlessOverBudget(this::judgeWaiting)
+                            .orElse(WaitingClaims.NONE);
+                }
+                throw failure;
             }
         }
         return new Composition(ofWholeTask(won.outcome()), List.copyOf(components), won.graph());
@@ -127,7 +136,7 @@ final class VariableOrderRace {
         Restoration restoration = new Restoration(known);
         CompositionAttempt attempt = new CompositionAttempt(workshop, own -> pollFavourite(own, restoration));
         try {
-            return attempt.run(task, meter -> layouts.build(favourite, meter, observer), restoration, budget.sharing());
+            return attempt.run(task, meter -> layouts.build(favourite, meter, observer), restoration, scaledSharing());
         } catch (NoVerdictException failure) {
             if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;
@@ -139,11 +148,42 @@ final class VariableOrderRace {
             } else if (attempt.failedInEarlyTimeLocks()) {
                 tuning = tuning.withTimeLocksLast();
             } else {
+                waiting = attempt.waitingClaims();
                 throw failure;
             }
             workshop = new Workshop(workshop.spaces(), workshop.pools(), tuning);
             return null;
         }
+    }
+
+    /**
+     * Shows the verdicts of the claims that gave way to one that then lacked memory, from sets that are made again. Returns those that
+     * still wait if one of them lacks memory too.
+     */
+    private WaitingClaims judgeWaiting() {
+        CompositionAttempt attempt = new CompositionAttempt(workshop, own -> {
+            report(own);
+            if (own.hasJudged()) {
+                throw new Dismissed();
+            }
+        });
+        try {
+            Composition partial = attempt.run(
+                    task, meter -> layouts.build(favourite, meter, (_, _) -> {}), new Restoration(known), waiting);
+            budget.interim(ofWholeTask(partial.outcome()), List.copyOf(components));
+            return WaitingClaims.NONE;
+        } catch (Dismissed _) {
+            return WaitingClaims.NONE;
+        } catch (NoVerdictException failure) {
+            if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            return attempt.waitingClaims();
+        }
+    }
+
+    private ClaimSharing scaledSharing() {
+        return new ScaledSharing(budget.sharing(), scale, task.claims());
     }
 
     private void used(Instance instance, boolean built) {
@@ -194,7 +234,7 @@ final class VariableOrderRace {
 
             @Override
             public ClaimSharing sharing() {
-                return budget.sharing();
+                return scaledSharing();
             }
         };
         if (tried(() -> new VariableOrderRace(task, workshop, brief, Map.of()).run()) != null || known.isEmpty()) {

@@ -77,6 +77,20 @@ public record TimeScale(long unit) {
                 .toList();
     }
 
+    /** Turns a verdict of the task, whose trace has no moves, into one of the shrunk task. */
+    public Verdict shrinkUntraced(Claim claim, Verdict verdict) {
+        return new Verdict(
+                verdict.holds(),
+                claim instanceof Claim.LeadsTo ? shrinkTime(verdict.value()) : verdict.value(),
+                shrinkTime(verdict.least()),
+                verdict.vacuous(),
+                verdict.trace());
+    }
+
+    private @Nullable BigInteger shrinkTime(@Nullable BigInteger time) {
+        return time == null ? null : time.divide(BigInteger.valueOf(unit));
+    }
+
     private @Nullable BigInteger stretch(@Nullable BigInteger time) {
         return time == null ? null : time.multiply(BigInteger.valueOf(unit));
     }

@@ -1,0 +1,71 @@
+package org.reachline.compose;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.google.common.collect.Lists;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.model.Property;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.Models;
+
+final class JudgingMemoryTest {
+    private static final String SLOW = " property cools : o.hot leads to o.cold within 9";
+    private static final String QUICK = " property scans : o.scan leads to o.ready within 9";
+    private static final String TOO_LARGE = " property cycle : o.cold leads to o.cold after 5";
+
+    @Test
+    void claimsThatHaveGivenWayAreJudgedThoughTheNextLacksMemory() {
+        List<Verdict> verdicts =
+                lastVerdictsShown(SLOW + " property heats : o.cold leads to o.hot within 8250" + QUICK + TOO_LARGE);
+
+        assertThat(verdicts.subList(0, 2))
+                .extracting(Verdict::value)
+                .containsExactly(BigInteger.valueOf(8300), BigInteger.valueOf(8250));
+        assertThat(verdicts.subList(0, 3)).extracting(Verdict::holds).containsExactly(false, true, true);
+        assertThat(verdicts.getLast()).isEqualTo(Verdict.UNDECIDED);
+    }
+
+    @Test
+    @KnownIssue(because = "no further claim is begun after a lack of memory", failsWith = "[the later claim holds]")
+    void aClaimThatComesAfterOneThatLacksMemoryIsJudged() {
+        assertThat(lastVerdictsShown(TOO_LARGE + QUICK).getLast().holds())
+                .as("the later claim holds")
+                .isTrue();
+    }
+
+    private static List<Verdict> lastVerdictsShown(String properties) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Oven { place heating = 1, cooling, ready = 1  transition scan : ready[1, inf] -> ready
+                  transition hot : heating[8250, inf] -> cooling  transition cold : cooling[8300, inf] -> heating }
+                configuration C { instance o : Oven }
+                """ + properties));
+        Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+        List<Outcome> shown = new ArrayList<>();
+        Budget noting = new Budget() {
+            @Override
+            public void poll(long statesKnown) {}
+
+            @Override
+            public void interim(Outcome outcome, List<ComponentUse> components) {
+                shown.add(outcome);
+            }
+        };
+
+        assertThatExceptionOfType(NoVerdictException.class)
+                .isThrownBy(() -> new Composer(Store.NONE, new MemoryPool(64 << 20)).compose(task, noting))
+                .matches(failure -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY);
+        return shown.getLast().verdicts();
+    }
+}

@@ -8,7 +8,7 @@ import org.reachline.cluster.protocol.Packed;
 /**
  * How and when a job ended. The result lies beside it, so that a list of jobs need not read it.
  *
- * @param endedMillis a date, by which nothing expires
+ * @param endedMillis a date, which is only shown
  * @param endedUptimeMillis by the {@link UptimeClock}. Version 1 has none, and so counts as ended at the upgrade.
  * @param verdicts a {@link JobOutline}
  * @param bytes the size of the verdicts and the result

@@ -51,7 +51,6 @@ public final class JobLedger {
     private final JobAdmission admission;
     private final SourceParts parts;
     private final UptimeClock uptime;
-    private final Duration defaultRetention;
     private final Map<String, LedgerEntry> entries = new HashMap<>();
     private final JobOrder order = new JobOrder();
 
@@ -70,7 +69,6 @@ public final class JobLedger {
         admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
-        defaultRetention = limits.retention();
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
         Set<String> merged = lead.sizes(PLACED_JOB).keySet();
         lead.sizes(JOB).keySet().stream()
@@ -127,10 +125,9 @@ public final class JobLedger {
      * open job takes only an ending of the same submission. Throws {@link MissingPartsException}, or {@link
      * ConflictException} if its id is another check's, and then changes nothing.
      *
-     * @param itsRetention that of the leftover, if it has stored one
      * @return false if it must be called again once the writes so far are durable
      */
-    boolean adopt(LeftoverJob found, Optional<Duration> itsRetention) {
+    boolean adopt(LeftoverJob found) {
         String id = found.stored().job().id();
         LedgerEntry known = entries.containsKey(id) ? requireSameCheck(found) : null;
         if (known != null && known.isEnding()) {
@@ -138,9 +135,7 @@ public final class JobLedger {
         }
         Map<String, byte[]> puts = new HashMap<>();
         Set<String> deletes = new HashSet<>();
-        LedgerEntry entry = known == null || givesWay(known, found, itsRetention.orElse(defaultRetention))
-                ? enter(found, puts)
-                : known;
+        LedgerEntry entry = known == null || givesWay(known, found) ? enter(found, puts) : known;
         if (known != null && !known.equals(entry)) {
             endings.demote(known.job(), puts, deletes);
             remove(known, deletes);
@@ -248,8 +243,9 @@ public final class JobLedger {
         }
     }
 
-    private boolean givesWay(LedgerEntry entry, LeftoverJob found, Duration retention) {
-        return entry.ended().isDone() && found.supersedes(entry.job(), endings.endRecord(entry.job()), retention);
+    private boolean givesWay(LedgerEntry entry, LeftoverJob found) {
+        return entry.ended().isDone()
+                && found.supersedes(entry.job(), entry.ended().join().status());
     }
 
     private void keepAsLongAs(LedgerEntry entry, LeftoverJob found, Map<String, byte[]> puts) {

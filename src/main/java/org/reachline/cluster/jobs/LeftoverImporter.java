@@ -87,7 +87,7 @@ public final class LeftoverImporter implements LeftoverMerger {
         long unconfirmedBytes = 0;
         for (String id : jobs) {
             try {
-                unconfirmedBytes += take(reader.read(id), reader, retention);
+                unconfirmedBytes += take(reader.read(id), reader);
             } catch (DamageException | ConflictException e) {
                 refusals.put(id, String.valueOf(e.getMessage()));
             }
@@ -126,23 +126,23 @@ public final class LeftoverImporter implements LeftoverMerger {
     }
 
     /** Fetches only the parts that the ledger asks for, since most revisions share theirs. Returns the bytes read. */
-    private long take(LeftoverJob found, LeftoverJobReader reader, Optional<Duration> retention) throws IOException {
+    private long take(LeftoverJob found, LeftoverJobReader reader) throws IOException {
         if (lead.freeBytes() < JobAdmission.RESERVED_DISK_BYTES + found.bytes()) {
             throw new IOException("the disks of the catalog's members are full; free some space there");
         }
         try {
-            while (!isAdopted(found, retention)) {
+            while (!isAdopted(found)) {
                 await(lead.confirm());
             }
             return found.bytes();
         } catch (MissingPartsException missing) {
-            return take(found.withParts(reader.readParts(missing.digests())), reader, retention);
+            return take(found.withParts(reader.readParts(missing.digests())), reader);
         }
     }
 
-    private boolean isAdopted(LeftoverJob found, Optional<Duration> retention) throws IOException {
+    private boolean isAdopted(LeftoverJob found) throws IOException {
         AtomicBoolean adopted = new AtomicBoolean();
-        onLedgersThread(() -> adopted.set(ledgers.jobs().adopt(found, retention)));
+        onLedgersThread(() -> adopted.set(ledgers.jobs().adopt(found)));
         return adopted.get();
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,15 +40,15 @@ record LeftoverJob(
     }
 
     /**
-     * Tells whether this has the answer that a job with its id ended without, or is still owed one. A submission within that job's retention is
-     * owed none: it only repeats that job's, and one catalog would have answered it with that ending.
+     * Tells whether this has the answer that a job with its id ended without, or is still owed one. Any other submission that is open is owed
+     * one, whatever its date: nobody has cancelled it, and it has not failed.
      */
-    boolean supersedes(JobRecord other, EndRecord othersEnd, Duration retention) {
+    boolean supersedes(JobRecord other, Status othersEnd) {
         return confirmed
-                && othersEnd.status() != Status.COMPLETE
+                && othersEnd != Status.COMPLETE
                 && ending.map(own -> own.brief().status() == Status.COMPLETE
                                 && (isSameSubmissionAs(other) || isLaterSubmissionThan(other)))
-                        .orElse(stored.job().submittedMillis() - othersEnd.endedMillis() >= retention.toMillis());
+                        .orElse(!isSameSubmissionAs(other));
     }
 
     long bytes() {

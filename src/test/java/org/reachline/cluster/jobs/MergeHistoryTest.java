@@ -94,8 +94,7 @@ class MergeHistoryTest {
         from.ledger().jobs.newest().filter(theirs -> !theirs.ended().isDone()).forEach(theirs -> {
             LedgerEntry now = into.ledger().jobs.find(theirs.job().id()).orElseThrow();
             if (now.ended().isDone() && now.ended().join().status() == Status.CANCELLED) {
-                assertThat(into.ledger().jobs.endings().endRecord(now.job()).endedMillis() + RETENTION.toMillis())
-                        .isGreaterThan(theirs.job().submittedMillis());
+                assertThat(now.job().submittedMillis()).isEqualTo(theirs.job().submittedMillis());
             }
         });
     }

@@ -3,9 +3,11 @@ package org.reachline.catalog.disk;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +61,13 @@ public record Birthmarks(Path register) {
         }
     }
 
+    /** Disowns the copies of earlier releases, unless this one has used the data folder already. */
+    public void ruleOutUpgrade() throws IOException {
+        if (!Folders.exists(register)) {
+            clear();
+        }
+    }
+
     /** In this order, a crash leaves no mark in the copy that the register lacks. */
     private String mark(Copy copy) throws IOException {
         List<Path> earlier = marksOf(copy);
@@ -82,7 +91,19 @@ public record Birthmarks(Path register) {
                 : Set.of(UNMARKED);
     }
 
+    /** A backup of hard links keeps both the marks and the register that is replaced here, so that one is emptied. */
     private void write(Set<String> marks) throws IOException {
+        if (Folders.exists(register) && (int) Files.getAttribute(register, "unix:nlink") > 1) {
+            try (FileChannel shared = FileChannel.open(register, StandardOpenOption.WRITE)) {
+                replace(marks);
+                shared.truncate(0).force(true);
+            }
+        } else {
+            replace(marks);
+        }
+    }
+
+    private void replace(Set<String> marks) throws IOException {
         ChecksummedFile.write(register, VERSION, body -> body.write(Cbor.write(new Own(marks))));
     }
 

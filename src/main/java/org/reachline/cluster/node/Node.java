@@ -215,11 +215,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Every release has left this file in the data folder, so a copy in a folder without it was restored. */
+    /** Every release has left this file in the data folder, so an unmarked copy in a folder without it was restored. */
     private static FileChannel lockFile(Path data) throws IOException {
         Files.createDirectories(data);
         if (!Folders.exists(data.resolve(LOCK_FILE))) {
-            new CatalogFolder(data.resolve(CATALOG_FOLDER)).marks().clear();
+            new CatalogFolder(data.resolve(CATALOG_FOLDER)).marks().ruleOutUpgrade();
         }
         return FileChannel.open(data.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }

@@ -32,10 +32,7 @@ class BirthmarksTest {
     @ValueSource(booleans = {true, false})
     void aBackupOfHardLinksIsNotBelievedOnceItsOriginalHasGoneOn(boolean inSameCopy) throws IOException {
         marks.keepOnly(original);
-        Copy backup = copy("backup");
-        for (Path file : Folders.list(original.folder())) {
-            Files.createLink(backup.folder().resolve(file.getFileName()), file);
-        }
+        Copy backup = linksToOriginal();
         assertThat(marks.vouchFor(original)).isTrue();
 
         marks.keepOnly(inSameCopy ? original : copy("next"));
@@ -73,6 +70,19 @@ class BirthmarksTest {
         assertThat(others.vouchFor(original)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRegisterInABackupOfHardLinksBelievesNothingOnceItsOriginalHasGoneOn(boolean inSameCopy) throws IOException {
+        marks.keepOnly(original);
+        Copy backup = linksToOriginal();
+        Birthmarks restored = new Birthmarks(Files.createLink(folder.resolve("linked register"), marks.register()));
+
+        marks.keepOnly(inSameCopy ? original : copy("next"));
+
+        assertThat(restored.vouchFor(backup)).isFalse();
+        assertThat(marks.vouchFor(original)).isEqualTo(inSameCopy);
+    }
+
     @Test
     void aDamagedRegisterBelievesNothing() throws IOException {
         Files.writeString(marks.register(), "damage");
@@ -98,6 +108,14 @@ class BirthmarksTest {
         Files.copy(original.labelFile(), backup.labelFile());
 
         assertThat(marks.vouchFor(backup)).as("the backup is believed").isFalse();
+    }
+
+    private Copy linksToOriginal() throws IOException {
+        Copy backup = copy("backup");
+        for (Path file : Folders.list(original.folder())) {
+            Files.createLink(backup.folder().resolve(file.getFileName()), file);
+        }
+        return backup;
     }
 
     private Copy copy(String name) throws IOException {

@@ -44,6 +44,19 @@ class RefusedStartTest {
                 .isFalse();
     }
 
+    @Test
+    void aDeletedLockFileDisownsNoMarkedCopy(@TempDir Path data) throws IOException {
+        Node.formCatalog(cluster, data);
+        CatalogFolder catalog = new CatalogFolder(data.resolve("catalog"));
+        Copy own = catalog.current().getFirst();
+        catalog.marks().keepOnly(own);
+        Files.delete(data.resolve("lock"));
+
+        assertThatThrownBy(() -> Node.formCatalog(cluster, data)).hasMessageContaining("already holds a catalog");
+
+        assertThat(catalog.marks().vouchFor(own)).isTrue();
+    }
+
     private static void assertTheUpgradeIsStillToCome(Path data) throws IOException {
         Copy ofItsNextStart = new Copy(data.resolve("catalog/2"));
         Files.createDirectories(ofItsNextStart.log());

@@ -7,6 +7,7 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.SoleRun;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
@@ -27,10 +28,17 @@ final class OlderDiskWatch {
 
     void watch(MemberStanding member) throws IOException {
         SoleRun run = member.sole();
-        if (run == null || run.now().equals(seen)) {
+        Roster roster = member.roster();
+        if (run == null || roster == null || run.now().equals(seen)) {
             return;
         }
-        Reach before = seen != null ? seen : folder.readWitnessed().orElse(null);
+        // This node's folder may come from another cluster.
+        Reach before = seen != null
+                ? seen
+                : folder.readWitnessed()
+                        .filter(stored -> roster.certificates().contains(stored.certificate()))
+                        .map(CatalogFolder.Witnessed::reach)
+                        .orElse(null);
         if (before != null
                 && !before.group().equals(run.now().group())
                 && before.isBeyond(run.origin())
@@ -40,7 +48,7 @@ final class OlderDiskWatch {
             var _ = testimony.call(transport, member.node(), Census.TIMEOUT);
         }
         seen = run.now();
-        folder.writeWitnessed(run.now());
+        folder.writeWitnessed(new CatalogFolder.Witnessed(member.listing().certificate(), run.now()));
     }
 
     static void report(CatalogRequest.Testify testimony) {

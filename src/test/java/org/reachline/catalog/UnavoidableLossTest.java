@@ -56,7 +56,7 @@ class UnavoidableLossTest {
                 Reach reached = await(() -> group.standing("a")).sole().now();
                 CatalogFolder workers = new CatalogFolder(group.folder("worker"));
                 while (workers.readWitnessed()
-                        .filter(seen -> !reached.isBeyond(seen))
+                        .filter(seen -> !reached.isBeyond(seen.reach()))
                         .isEmpty()) {
                     LockSupport.parkNanos(10_000_000);
                 }

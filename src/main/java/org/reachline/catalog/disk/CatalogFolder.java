@@ -27,7 +27,7 @@ import org.reachline.platform.store.Folders;
 public record CatalogFolder(Path folder) {
     private static final int ROSTER_VERSION = 1;
     private static final int WITNESSED_VERSION = 1;
-    private static final String WITNESSED = "witnessed";
+    private static final String WITNESSED = "witness";
 
     /** Earlier releases named a copy after its generation, so any number is a copy's name. */
     private static final String CURRENT = "1";
@@ -36,6 +36,9 @@ public record CatalogFolder(Path folder) {
     public interface Filling {
         void fill(Copy draft) throws IOException;
     }
+
+    /** How far this node has seen another node's catalog come, and the digest of the certificate under which that ran. */
+    public record Witnessed(String certificate, Reach reach) {}
 
     /** Lists the copies that have not been set aside. Only an earlier release may have left more than one. */
     public List<Copy> current() throws IOException {
@@ -107,13 +110,12 @@ public record CatalogFolder(Path folder) {
         writeNote(rosterFile(), ROSTER_VERSION, roster);
     }
 
-    /** Returns how far this node has seen another node's catalog come. */
-    public Optional<Reach> readWitnessed() throws IOException {
-        return readNote(folder.resolve(WITNESSED), WITNESSED_VERSION, Reach.class);
+    public Optional<Witnessed> readWitnessed() throws IOException {
+        return readNote(folder.resolve(WITNESSED), WITNESSED_VERSION, Witnessed.class);
     }
 
-    public void writeWitnessed(Reach reach) throws IOException {
-        writeNote(folder.resolve(WITNESSED), WITNESSED_VERSION, reach);
+    public void writeWitnessed(Witnessed seen) throws IOException {
+        writeNote(folder.resolve(WITNESSED), WITNESSED_VERSION, seen);
     }
 
     static <T> Optional<T> readNote(Path file, int version, Class<T> type) throws IOException {

@@ -29,7 +29,7 @@ It is in the seed, so no crash can leave a catalog that serves without it. Dropp
 A move or a hard link keeps a mark. The first design therefore made marks void wherever it met a copy that had become old, and marked a copy of 0.5.0 at the first start.
 Testers broke it three times: a copy that is out of reach cannot be made void, and a first start may be refused at many points.
 
-Now the file `DATA/catalog-marks` names the marks that are the node's own, and nothing is ever made void. A seed adds its mark, and a member that has caught up keeps only its newest.
+Now the file `DATA/catalog-marks` names the marks that are the node's own, and no mark is ever made void. A seed adds its mark, and a member that has caught up keeps only its newest.
 A data folder without that file believes only copies without a mark. So an upgrade is no step of its own, and nothing can use it up. A new data folder starts with an empty list.
 A copy without a mark is not believed if its label was last changed before its birth, which gives away `cp -a`, `tar` and `rsync -a`.
 

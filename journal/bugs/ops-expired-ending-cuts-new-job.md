@@ -15,4 +15,4 @@ in the leftover takes the place of a cancelled or failed one, and runs.
 
 **Limit.** Which submission is the later goes by the leaders' dates.
 
-**It went too far.** A mere repeat reopened a job too: see [that case](breakcat-merge-reopens-final-result.md).
+**A further cost.** A mere repeat reopens a job too: see [that case](breakcat-merge-reopens-final-result.md).

@@ -229,6 +229,16 @@ class LeftoverImporterTest {
         other.merge(catalog.asLeftover());
         other.pass(Duration.ofMinutes(62));
         other.wallMillis -= Duration.ofMinutes(clockSetBackMinutes).toMillis();
+        assertThatASubmissionToTheOtherRunsAfterAMerge();
+    }
+
+    @Test
+    void aLaterSubmissionThatIsOpenInTheLeftoverRunsThoughAnEarlierWasCancelled() throws IOException {
+        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
+        assertThatASubmissionToTheOtherRunsAfterAMerge();
+    }
+
+    private void assertThatASubmissionToTheOtherRunsAfterAMerge() throws IOException {
         JobRecord later = other.open(submission("key", 1)).job();
         List<LedgerEntry> toRun = new ArrayList<>();
         catalog.jobs.whenAnyIsAdopted(toRun::add);

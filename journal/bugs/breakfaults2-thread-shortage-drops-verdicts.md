@@ -6,4 +6,4 @@ Case `breakfaults2-thread-shortage-drops-verdicts`. Found by a tester, which is 
 - **Cause:** Java reports a lack of threads as a lack of memory, so the driver counted the states again without the claims.
 - **Fix:** The driver fails, and the cluster tries another.
 - **Test:** `PartlyJudgedTest.aLackOfThreadsCostsTheDriverAndLeavesNoClaimUndecided`
-- **Left:** By reading, a search that cannot start a thread may still go to disk. A node still exits, with the cause, if its event loop needs a thread (`breakfaults2-thread-shortage-ends-node`).
+- **Left:** By reading, a search that cannot start a thread may still go to disk. 

@@ -1,14 +1,11 @@
 package org.reachline.platform.concurrent;
 
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionHandler;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** Makes pools of at most a given number of daemon threads, which are numbered after a prefix and end when idle. */
 public final class ThreadPools {
-    private static final long IDLE_SECONDS = 60;
 
     private ThreadPools() {}
 
@@ -28,15 +25,7 @@ public final class ThreadPools {
     }
 
     private static ExecutorService create(String prefix, int threads, int maxQueued, RejectedExecutionHandler excess) {
-        ThreadPoolExecutor pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                IDLE_SECONDS,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(maxQueued),
-                Thread.ofPlatform().daemon().name(prefix, 0).factory(),
-                excess);
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+        return new PatientPool(
+                threads, maxQueued, Thread.ofPlatform().daemon().name(prefix, 0).factory(), excess);
     }
 }

@@ -13,6 +13,7 @@ import org.reachline.cluster.policy.Entitlement;
 import org.reachline.cluster.policy.RunHistory;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 
@@ -93,7 +94,9 @@ final class Run {
 
     /** Takes up a run that has checkpoints from the time of an earlier leader. Its group has worked for at least one. */
     void inherit(CheckpointLedger.Mark mark, long nowMillis) {
-        long cpuMillis = mark.cores() * task.spec.options().checkpointMillis();
+        // A long interval says nothing, since another job or a fault may have caused the checkpoint.
+        long cpuMillis = mark.cores()
+                * Math.min(task.spec.options().checkpointMillis(), CheckOptions.DEFAULT.checkpointMillis());
         history.observe(
                 new Progress(mark.states(), 0, Progress.Phase.PREPARING, cpuMillis, mark.cores(), 0), nowMillis);
         retries.inherit(mark.states());

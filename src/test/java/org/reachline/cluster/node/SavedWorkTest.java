@@ -39,6 +39,20 @@ class SavedWorkTest {
         assertResumesAfterAPowerCut();
     }
 
+    /** A rival composition gets time in proportion to that work, and the search waits meanwhile. */
+    @Test
+    void aLongIntervalDoesNotPassForWorkAfterAPowerCut() {
+        SimulatedClient client = cluster.submit("ada", options(0, 100 * HOUR_MILLIS), LONG);
+        SimulatedClient careful = cluster.submit("bob", options(0, 1_000), LONG);
+        cluster.time.pass(20_000);
+        careful.cancelling = true;
+        cluster.time.pass(2_000);
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.time.pass(30_000);
+
+        assertThat(client.mostCpuMillisShown).isBetween(1L, HOUR_MILLIS);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aBorrowedSearchIsResumed(boolean lenderCancels) {

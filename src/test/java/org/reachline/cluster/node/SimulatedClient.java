@@ -33,6 +33,7 @@ final class SimulatedClient {
     private Optional<Result> result = Optional.empty();
     private Optional<String> refusal = Optional.empty();
     long endedMillis;
+    long mostCpuMillisShown;
     boolean cancelling;
 
     SimulatedClient(Simulation simulation, String key, String owner, CheckOptions options, List<SimulatedTask> tasks) {
@@ -100,6 +101,9 @@ final class SimulatedClient {
             return;
         }
         Result seen = packed.unpack(Result.class);
+        if (seen instanceof Result.Pending pending) {
+            mostCpuMillisShown = Math.max(mostCpuMillisShown, pending.progress().cpuMillis());
+        }
         if (result.isPresent() && !result.get().equals(seen) && (askedAfterEnd || !(seen instanceof Result.Pending))) {
             breaches.add(job.model() + " was " + result.get() + " and then " + seen);
         } else if (result.isEmpty() && !(seen instanceof Result.Pending)) {

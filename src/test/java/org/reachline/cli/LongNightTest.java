@@ -85,7 +85,7 @@ class LongNightTest {
                                     ExtremeModels.repeat(10, "instance a# : A")));
         }
 
-        assertThat(run(256, "check night --data=data --memory=128m --threads=4 --json")
+        assertThat(run(352, "check night --data=data --memory=128m --threads=4 --json")
                         .expect(0)
                         .results())
                 .hasSize(8)

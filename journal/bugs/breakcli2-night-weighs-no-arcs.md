@@ -12,3 +12,5 @@ The 150 bytes for each are an estimate. A model that meets a full heap is still 
 **Test.** `LongNightTest.modelsWithManyArcsAreNotAllHeldAtOnce`, seen to fail before. A first form, with equal models and a larger heap, passed without the fix.
 
 **Cost.** Fewer very large models are checked side by side in a small heap.
+
+**A lead.** In a heap of 192 MB the test's first model passed and the second filled the heap. Perhaps the first is still held while its result is stored. 256 MB were enough.

@@ -15,3 +15,4 @@ judges only the claims that had given way (`WaitingClaims`), shows their verdict
 
 **Still open.** A claim that had not been begun stays undecided, as in 0.5.0 (`@KnownIssue` on `JudgingMemoryTest.aClaimThatComesAfterOneThatLacksMemoryIsJudged`).
 To take those up too could cost a count for each of hundreds of claims that all lack memory. Exploration does not take up claims that wait either. That was not tried, and has no test.
+The case's `no-method.tnces` still exits 3, where 0.5.0 exits 1. The canonical order now puts the dear property first, and every line of progress that names a property names that one.

@@ -74,7 +74,8 @@ final class CopiedFiles implements RunFiles {
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
         List<Peer> elsewhere = displaced.get(name);
         if (elsewhere != null) {
-            return secureDisplaced(name, elsewhere.reversed(), candidates);
+            return secureDisplaced(name, elsewhere.reversed(), candidates)
+                    .exceptionallyCompose(_ -> takeBack(name, elsewhere).thenCompose(_ -> secure(name, candidates)));
         }
         CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
         List<Peer> targets = keepers.order(candidates);
@@ -106,6 +107,21 @@ final class CopiedFiles implements RunFiles {
             displaced.put(name, all);
             return all;
         });
+    }
+
+    /** The disk that refused a file may have room again. */
+    private CompletableFuture<Void> takeBack(String name, List<Peer> holders) {
+        CompletableFuture<byte[]> content = CompletableFuture.failedFuture(new IOException("no node holds " + name));
+        for (Peer holder : holders) {
+            content = content.exceptionallyCompose(_ -> read(name, holder).thenApply(Optional::orElseThrow));
+        }
+        return content.thenAcceptAsync(
+                bytes -> {
+                    folders.write(run, name, bytes);
+                    folders.sync(run, name);
+                    displaced.remove(name);
+                },
+                syncs);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.reachline.explore.shard;
 
 import com.google.common.collect.Iterators;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -156,6 +157,11 @@ public interface Shards extends AutoCloseable {
      */
     default Optional<byte[]> takeLogged(boolean evenIfSmall) {
         return Optional.empty();
+    }
+
+    /** Returns batches that take the place of the whole log in one checkpoint, on the same terms as {@link #snapshot()}. */
+    default Iterator<byte[]> inPlaceOfLog() {
+        return Collections.emptyIterator();
     }
 
     /**

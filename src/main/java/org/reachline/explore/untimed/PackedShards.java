@@ -1,5 +1,6 @@
 package org.reachline.explore.untimed;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -7,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sample;
@@ -268,6 +270,27 @@ final class PackedShards implements MemoryShards {
     @Override
     public Optional<byte[]> takeLogged(boolean evenIfSmall) {
         return log.take(evenIfSmall);
+    }
+
+    @Override
+    public Iterator<byte[]> inPlaceOfLog() {
+        VisitedSet.Reading reading = visited.new Reading();
+        StateLog whole = new StateLog(shape, portions.batchBytes());
+        return new AbstractIterator<>() {
+            private boolean more = true;
+
+            @Override
+            protected byte @Nullable [] computeNext() {
+                while (more) {
+                    more = reading.show(CHUNK_STATES, state -> whole.add(state, 1));
+                    Optional<byte[]> batch = whole.take(!more);
+                    if (batch.isPresent()) {
+                        return batch.get();
+                    }
+                }
+                return endOfData();
+            }
+        };
     }
 
     @Override

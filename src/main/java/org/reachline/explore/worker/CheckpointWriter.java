@@ -10,13 +10,16 @@ import org.reachline.explore.message.SearchParty;
 
 /**
  * Saves one worker's part of one checkpoint: its log so far, and a snapshot. The worker holds only until the files are
- * written; they are then synced and copied while the search goes on. Used by that worker's thread.
+ * written; they are then synced and copied while the search goes on. If the log is broken, the snapshot holds its states too.
+ * Used by that worker's thread.
  */
 final class CheckpointWriter {
     private final int checkpoint;
     private final FileSeries log;
     private final FileSeries snapshot;
     private final Iterator<byte[]> batches;
+    private final Iterator<byte[]> inPlaceOfLog;
+    private final boolean withoutLog;
     private final int threads;
     private final List<SearchParty> owners;
     private final Consumer<Note> notes;
@@ -29,6 +32,7 @@ final class CheckpointWriter {
             FileSeries log,
             FileSeries snapshot,
             Iterator<byte[]> batches,
+            Iterator<byte[]> inPlaceOfLog,
             int threads,
             List<SearchParty> owners,
             Consumer<Note> notes,
@@ -39,6 +43,8 @@ final class CheckpointWriter {
         this.log = log;
         this.snapshot = snapshot;
         this.batches = batches;
+        this.inPlaceOfLog = inPlaceOfLog;
+        withoutLog = log.broken();
         this.threads = threads;
         this.owners = owners;
         this.notes = notes;
@@ -58,10 +64,20 @@ final class CheckpointWriter {
             snapshot.write(batches.next());
             return true;
         }
+        if (withoutLog && !snapshot.broken() && inPlaceOfLog.hasNext()) {
+            snapshot.write(inPlaceOfLog.next());
+            return true;
+        }
         if (!snapshot.writing() && !log.writing()) {
             holding = false;
             notes.accept(new Note.Written(clock.getAsLong() - startNanos));
-            log.secure(log.size(), owners, this::secureSnapshot, this::giveUp);
+            if (withoutLog) {
+                secureSnapshot(List.of());
+                // If this succeeds, the next checkpoint can use the log again.
+                log.secure(log.size(), owners, _ -> {}, _ -> {});
+            } else {
+                log.secure(log.size(), owners, this::secureSnapshot, this::giveUp);
+            }
         }
         return false;
     }

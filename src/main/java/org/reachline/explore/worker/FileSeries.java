@@ -28,6 +28,9 @@ final class FileSeries {
     /** A file waits for two syncs and a round trip, so a node's workers have about this many on the way between them. */
     private static final int COPIES_AT_ONCE = 8;
 
+    /** One failure is mostly that of a link. */
+    private static final int FAILURES_OF_A_BROKEN_SERIES = 2;
+
     private final SearchSession session;
     private final Actor worker;
     private final String prefix;
@@ -40,6 +43,7 @@ final class FileSeries {
 
     private int begun;
     private int writing;
+    private int failuresInARow;
     private @Nullable Throwable failure;
 
     FileSeries(SearchSession session, Actor worker, String prefix) {
@@ -64,6 +68,11 @@ final class FileSeries {
 
     boolean writing() {
         return writing > 0;
+    }
+
+    /** Whether a write has failed, or the files have lately been impossible to secure, as when all copies of one are lost. */
+    boolean broken() {
+        return failure != null || failuresInARow >= FAILURES_OF_A_BROKEN_SERIES;
     }
 
     void write(byte[] content) {
@@ -166,6 +175,7 @@ final class FileSeries {
             if (failure != null) {
                 onFailure.accept(failure);
             } else if (alone.isEmpty() && secured.size() >= count) {
+                failuresInARow = 0;
                 List<FileRange> ranges = new ArrayList<>();
                 secured.forEach(holders -> FileRange.append(ranges, prefix, holders));
                 then.accept(List.copyOf(ranges));
@@ -187,7 +197,10 @@ final class FileSeries {
                         copies.forEach((number, holders) -> record(number, holders.join()));
                         copyNext();
                     },
-                    onFailure);
+                    cause -> {
+                        failuresInARow++;
+                        onFailure.accept(cause);
+                    });
         }
 
         private void record(int number, List<Peer> holders) {

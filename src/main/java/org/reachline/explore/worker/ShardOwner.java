@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -390,6 +391,7 @@ final class ShardOwner implements AutoCloseable {
                     log,
                     new FileSeries(session, worker, prefix),
                     shards.snapshot(batch -> BatchFile.of(batch, copied)),
+                    Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed),
                     threads,
                     owners,
                     notes::add,

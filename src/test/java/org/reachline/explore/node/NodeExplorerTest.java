@@ -177,6 +177,35 @@ class NodeExplorerTest {
         assertResumes(start(2, "d"));
     }
 
+    @Test
+    void oneOfTwoNodesTakesBackAFileThatItsDiskHasRefused() throws IOException {
+        Path obstacle = Files.createFile(folder.resolve("a"));
+        Transport links = network.join("a");
+        Transport makingRoom = Reflection.newProxy(Transport.class, (_, method, arguments) -> {
+            synchronized (obstacle) {
+                if (method.getName().equals("call") && Files.isRegularFile(obstacle)) {
+                    CopiedFiles.Request request = Cbor.read((byte[]) arguments[2], CopiedFiles.Request.class);
+                    if (request.operation() == CopiedFiles.Operation.KEEP) {
+                        Files.delete(obstacle);
+                    }
+                }
+            }
+            return method.invoke(links, arguments);
+        });
+        nodes.put("a", explorer(makingRoom));
+        node("b");
+        node("a").useStandIns(Stream.of("a", "b").map(MemoryNetwork::peer).toList(), List.of());
+        Exploration first = start(1, List.of(MemoryNetwork.peer("b")), "a");
+        awaitSomeStates(first);
+
+        first.suspend();
+
+        assertThatThrownBy(first.outcome()::join).hasCauseInstanceOf(InterruptedAttemptException.class);
+        assertThat(committed).hasSize(1);
+        assertThat(folder.resolve("a/run").toFile().list())
+                .containsExactlyInAnyOrder(folder.resolve("b/run").toFile().list());
+    }
+
     /** One node sends nothing, so any bytes are those of the group whose checkpoint it has resumed. */
     private static void assertResumes(Exploration alone) {
         Outcome outcome = alone.outcome().join();

@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
@@ -16,7 +17,14 @@ final class SimulatedDisk {
     private final Set<String> synced = new HashSet<>();
     private final Set<String> everSynced = new HashSet<>();
 
+    final Set<String> refused = new HashSet<>();
+    boolean full;
+
     void write(String name, byte[] bytes) {
+        if (full) {
+            refused.add(name);
+            throw new UncheckedIOException(new IOException("No space left on device"));
+        }
         files.put(name, bytes);
     }
 

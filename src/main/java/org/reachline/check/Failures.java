@@ -33,6 +33,11 @@ public final class Failures {
         return cause.contains("unable to create native thread");
     }
 
+    /** Whether the Java heap was full, which all jobs on a node share without any account. */
+    public static boolean isFullHeap(String cause) {
+        return cause.contains("Java heap space");
+    }
+
     public static boolean isCancellation(Throwable failure) {
         return hasReason(failure, NoVerdictException.Reason.CANCELLED);
     }

@@ -16,6 +16,8 @@ public final class FailureBudget {
         FILE_BROKEN(1),
         /** The node was at its limit on threads, which other work or another process may have used up. */
         NO_THREADS(1),
+        /** A task found the heap full, and another owner's work is the likelier cause. */
+        HEAP_OF_OTHERS(6),
         DISK_FULL(10),
         /** The node at fault is left out from now on, so this cannot repeat for ever. */
         DISK_TOO_SMALL(0),

@@ -212,10 +212,10 @@ final class Attempts {
             case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
-                    case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
+                    case OUT_OF_MEMORY -> ranOutOfMemory(attempt, cause, ending);
                     case OVER_BUDGET -> {
                         if (shortages.wentToDiskTooSoon(attempt)) {
-                            ranOutOfMemory(attempt, ending);
+                            ranOutOfMemory(attempt, cause, ending);
                         } else {
                             finish(attempt, ending);
                         }
@@ -369,8 +369,8 @@ final class Attempts {
                 ending);
     }
 
-    private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
-        boolean again = shortages.findsRemedy(attempt);
+    private void ranOutOfMemory(Attempt attempt, String cause, TaskEnding ending) {
+        boolean again = shortages.findsRemedy(attempt, cause);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {

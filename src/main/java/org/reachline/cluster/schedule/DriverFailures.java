@@ -20,12 +20,15 @@ final class DriverFailures {
     private long retryAtMillis = Long.MIN_VALUE;
 
     /** Records a failure on a node that still drives the job, and tells whether it may be tried again. */
-    boolean add(WorkerHost host, String cause, long nowMillis) {
+    boolean add(ScheduledJob job, WorkerHost host, String cause, long nowMillis) {
         nodes.add(host.peer().name());
         if (Failures.isLackOfThreads(cause)) {
             pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
             retryAtMillis = nowMillis + pauseMillis;
             return budget.spend(FailureBudget.Failure.NO_THREADS);
+        }
+        if (Failures.isFullHeap(cause)) {
+            host.fullHeaps.add(job, nowMillis);
         }
         boolean alone = host.driven.size() == 1 && host.attempts.isEmpty();
         return budget.spend(alone ? FailureBudget.Failure.DRIVER_ALONE : FailureBudget.Failure.DRIVER_CROWDED);

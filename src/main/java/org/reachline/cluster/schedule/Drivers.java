@@ -303,7 +303,7 @@ final class Drivers {
     void fail(ScheduledJob job, String cause, @Nullable JobEnding soFar) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
-        if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host, cause, environment.nowMillis())) {
+        if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(job, host, cause, environment.nowMillis())) {
             drop(job);
         } else if (soFar != null) {
             ledger.end(job.entry, soFar);

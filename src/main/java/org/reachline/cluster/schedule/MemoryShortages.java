@@ -3,6 +3,7 @@ package org.reachline.cluster.schedule;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.reachline.check.Failures;
 import org.reachline.check.RunRole;
 import org.reachline.cluster.policy.MemoryRemedies;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -20,7 +21,19 @@ final class MemoryShortages {
     }
 
     /** Takes an attempt that has run out of memory, and tells whether its run has more to try. */
-    boolean findsRemedy(Attempt attempt) {
+    boolean findsRemedy(Attempt attempt, String cause) {
+        if (fleet.local || !Failures.isFullHeap(cause)) {
+            return findsMoreMemory(attempt);
+        }
+        long nowMillis = clockMillis.getAsLong();
+        attempt.hosts().forEach(host -> host.fullHeaps.add(attempt.payer, nowMillis));
+        return findsMoreMemory(attempt)
+                || (kindOf(attempt) != MemoryRemedies.RunKind.LONG_SHOT
+                        && attempt.hosts().stream().anyMatch(host -> host.fullHeaps.pointAwayFrom(attempt.payer))
+                        && attempt.run.retries.awaitHeap(nowMillis));
+    }
+
+    private boolean findsMoreMemory(Attempt attempt) {
         Run run = attempt.run;
         MemoryRemedies remedies = run.retries.memory;
         run.diskFailedIt |= remedies.maySpill();

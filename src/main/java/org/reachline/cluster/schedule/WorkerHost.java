@@ -39,6 +39,8 @@ final class WorkerHost {
     /** Those of them that are here as express jobs beyond the usual limit, and so take no seat from others. */
     final Set<ScheduledJob> onExtraSeats = new LinkedHashSet<>();
 
+    final FullHeaps fullHeaps = new FullHeaps();
+
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
     /** The cores that attempts hold, which may be more than it has. */

@@ -12,6 +12,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.KnownIssue;
 
 /** What becomes of a job whose driver runs out of heap, or whose orders throw. */
 class DriverFailureTest {
@@ -89,6 +90,56 @@ class DriverFailureTest {
         cluster.finish(LIMIT_MILLIS);
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aTaskOutlastsAnotherOwnersJobsThatFillTheHeap() {
+        assertThat(afterFullHeaps("bob", 60_000).status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    @KnownIssue(because = "full heaps are counted by owners, not by jobs", failsWith = "the sound job")
+    void aTaskOutlastsItsOwnersOtherJobsThatFillTheHeap() {
+        assertThat(afterFullHeaps("ann", 60_000).status()).as("the sound job").isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aTaskThatNeverFitsFailsThoughOthersHaveFilledTheHeapToo() {
+        assertThat(((Result.Unanswered) afterFullHeaps("bob", 600_000)).error()).contains("Java heap space");
+    }
+
+    /** An owner submits jobs that do not fit, and for so long each attempt at a task of Ann's finds the heap full. */
+    private static Result afterFullHeaps(String owner, long millis) {
+        Simulation cluster = Simulation.settled(1);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 10, 1)));
+        cluster.time.pass(500);
+        for (int job = 1; job <= 6; job++) {
+            cluster.nodes.getFirst().tooLarge.add("job-" + job);
+            cluster.submit(owner, CheckOptions.DEFAULT, List.of(SimulatedTask.of(job, 1e5)));
+        }
+        for (long passed = 0; passed < millis; passed += 500) {
+            cluster.time.pass(500);
+            cluster.attempts
+                    .getLast()
+                    .ending()
+                    .complete(new TaskEnding.NoVerdict(
+                            NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: Java heap space"));
+        }
+        cluster.finish(10 * LIMIT_MILLIS);
+        return client.result();
+    }
+
+    @Test
+    void filesThatANodeHadNoThreadToDeleteGoLater() {
+        Simulation cluster = Simulation.settled(1);
+        SimulatedNode node = cluster.nodes.getFirst();
+        node.failingDiscards = 2;
+        node.storedRuns.add("unneeded");
+
+        var _ = cluster.time.runUntil(node.storedRuns::isEmpty, 60 * LIMIT_MILLIS);
+
+        assertThat(node.failingDiscards).isNegative();
+        assertThat(node.storedRuns).isEmpty();
     }
 
     @Test

@@ -103,6 +103,9 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public void discard(String run) {
+        if (life.node().failingDiscards-- > 0) {
+            throw new OutOfMemoryError("unable to create native thread");
+        }
         life.node().storedRuns.remove(run);
     }
 

@@ -80,7 +80,7 @@ class BrokenLogTest {
 
     private static void runUntil(SearchSimulation world, BooleanSupplier reached) {
         world.timeline.runUntil(reached, Duration.ofHours(1));
-assertThat(reached.getAsBoolean()).isTrue();
+        assertThat(reached.getAsBoolean()).isTrue();
     }
 
     private Stream<SearchSimulation> packedWorlds() {

@@ -50,3 +50,5 @@ None has a case.
 - `token revoke` logs a token that is given as only its 64 digits.
 - A member that was paused past a job's time limit once never answered again. The kernel killed some process at about that time.
 - From 12 nodes on, a catalog member that holds a checkpoint is not found at a new address.
+
+Most of these have since been mended. [Later checks](later-checks-of-0.6.0.md) has the newer state.

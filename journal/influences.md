@@ -32,6 +32,9 @@ Each night has 100 revisions, with seed 1, all against yesterday's model.
 and the text cannot tell that from the testers' revisions. The earlier rule on urgent switches cost 45 passes, and this one 11 more. To win them back, the behaviour of both models would have to be compared. That is not built.
 Neither plant has a `fair` or `rare` line, so these nights say nothing about that rule.
 
+**Tried and left out.** One rule excused urgent switches if only intervals differed, and both checks had the same configurations, `never_fires` and `vacuous_property`. It passed 33 of that night, and all cases.
+But a timer that moves a step into a mode that asks less would pass too, and no tester had tried it. `Share.neverFired` for each configuration would be better evidence, if results held it. `RetimingTest` is expected to fail.
+
 ## What went wrong
 
 - A shortcut skipped the rule on lines if the old model used none, though a line can come with an unused module. The tester's case showed that, and the seeded test did not.

@@ -8,3 +8,4 @@ Cases `breakfaults2-thread-shortage-strands-jobs` and `breakfaults2-thread-short
 - **Test:** `PatientPoolTest`
 - **Cost:** One idle thread in each process.
 - **What failed:** Mending one caller at a time. The tester found three more.
+- **Left:** The first case still shows its other form: 3 of 149 jobs had an attempt that stood still, which the watch for stuck work ends after two minutes. Threads that start outside these pools, as in `Planner` and `Coroutine`, are the suspects. It has no test.

@@ -1,0 +1,35 @@
+package org.reachline.check.comparison;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.testing.KnownIssue;
+
+final class RetimingTest {
+    /** Urgent switches hand the whole line between two modes, of which one has an invariant. */
+    private static final String PLANT = """
+            module Press { place idle = 1, busy, stuck  transition start : idle[1, 1] -> busy
+              transition finish : busy[2, 3] -> idle  transition scrap : busy[3, 9] -> idle
+              transition jam : busy[6, inf] -> stuck  transition free : stuck[1, 1] -> idle }
+            configuration Loading { instance press : Press  invariant sound : not press.stuck }
+            configuration Pressing { instance press : Press }
+            urgent switch close : Loading -> Pressing when press.busy keep all
+            urgent switch open : Pressing -> Loading when press.idle keep all
+            initial Loading
+            """;
+
+    @Test
+    @KnownIssue(
+            because = "the text cannot tell it from an edit that opens an urgent switch",
+            failsWith = "a slower stroke")
+    void aHarmlessEditOfATimerPassesBesideUrgentSwitches(@TempDir Path folder) {
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.verdict(PLANT, PLANT.replace("busy[2, 3]", "busy[2, 4]")))
+                    .as("a slower stroke")
+                    .isEqualTo(Verdict.NOTHING_NEW);
+        }
+    }
+}

@@ -9,6 +9,8 @@ Three testers found 13 bugs in that commit. Five more read the fixes, and found 
 |---|---|---|
 | Models with known answers, against 0.5.0 | After the first fixes to the engines | All 59 are right, in equal processor time. |
 | The audit with its stricter rules, seed 503, 135 faults | 6e52bd64 with two more lines of log | One breach. A revision of 86 million states, which takes one machine 356 s, had not ended 4 minutes after the last fault. Such revisions had been left out before, and now get their local work on top. 41 restarts were held to the last checkpoint. |
+| The same audit again | Before the last 20 fixes | One breach. That revision ended with the right counts, but without its trace, for which two nodes of 600 MB had no room. 59 restarts were held to the last checkpoint. Seed 505 was not run. |
+| The 228 cases that finish, on an overloaded machine | ca509972 | 220 passed. Besides the six of the first checks, `one-token-wide-net-is-slow` took 14 s for 10, and `clients-others-option-stops-checkpoints` showed a second cause, which is now fixed. |
 | The README, tutorial, backup, restore and upgrade, followed by a new user | 8e95d19c | No command failed. Of twelve gaps, six are mended. The systemd steps were only read. |
 
 Two generated nights of 40 revisions, `--plant modes` and `lines` with `--largest 1e6 --seed 7`, were checked in turn on an idle machine, with equal answers. The figures are seconds.

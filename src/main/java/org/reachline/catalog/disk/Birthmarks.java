@@ -85,8 +85,8 @@ public record Birthmarks(Path register) {
 
     private Set<String> read() throws IOException {
         return Folders.exists(register)
-                ? CatalogFolder.readNote(register, VERSION, Own.class)
-                        .map(Own::marks)
+                ? DoubledFile.read(register, VERSION)
+                        .map(body -> Cbor.read(body, Own.class).marks())
                         .orElse(Set.of())
                 : Set.of(UNMARKED);
     }
@@ -104,7 +104,7 @@ public record Birthmarks(Path register) {
     }
 
     private void replace(Set<String> marks) throws IOException {
-        ChecksummedFile.write(register, VERSION, body -> body.write(Cbor.write(new Own(marks))));
+        DoubledFile.write(register, VERSION, Cbor.write(new Own(marks)));
     }
 
     private static List<Path> marksOf(Copy copy) throws IOException {

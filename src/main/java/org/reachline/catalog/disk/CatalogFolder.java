@@ -118,7 +118,7 @@ public record CatalogFolder(Path folder) {
         writeNote(folder.resolve(WITNESSED), WITNESSED_VERSION, seen);
     }
 
-    static <T> Optional<T> readNote(Path file, int version, Class<T> type) throws IOException {
+    private static <T> Optional<T> readNote(Path file, int version, Class<T> type) throws IOException {
         try {
             return Optional.of(ChecksummedFile.read(file, version, (_, body) -> Cbor.read(body.readAllBytes(), type)));
         } catch (DamageException | ReadFailure _) {

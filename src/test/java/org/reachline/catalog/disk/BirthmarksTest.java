@@ -84,6 +84,19 @@ class BirthmarksTest {
     }
 
     @Test
+    void noSingleFlippedBitDisownsACopy() throws IOException {
+        marks.keepOnly(original);
+        byte[] sound = Files.readAllBytes(marks.register());
+
+        for (int position = 0; position < sound.length; position++) {
+            byte[] damaged = sound.clone();
+            damaged[position] ^= 1;
+            Files.write(marks.register(), damaged);
+            assertThat(marks.vouchFor(original)).isTrue();
+        }
+    }
+
+    @Test
     void aDamagedRegisterBelievesNothing() throws IOException {
         Files.writeString(marks.register(), "damage");
 

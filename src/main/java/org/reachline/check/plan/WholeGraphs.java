@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.Bytes;
@@ -48,7 +49,12 @@ public final class WholeGraphs implements GraphShelf {
 
     @Override
     public Optional<GraphManifest> graphFor(Task task, CheckOptions options) {
-        return Planner.mayShareResults(options) ? of(task) : Optional.empty();
+        return Planner.mayShareResults(options) ? of(task).or(() -> fromCore(task)) : Optional.empty();
+    }
+
+    private Optional<GraphManifest> fromCore(Task task) {
+        FringedTask fringed = new FringedTask(task);
+        return fringed.core().flatMap(this::of).flatMap(graph -> fringed.graph(graph, store));
     }
 
     /** Returns a task's graph, in its own indexes. */
@@ -139,8 +145,12 @@ public final class WholeGraphs implements GraphShelf {
                 canonical -> numbering.places()[canonical]);
     }
 
-    /** What a task seeks has no say in its states. */
+    /** What a task seeks has no say in its states, nor has what lies beyond its exits. */
     private static TaskDynamics dynamicsOf(Task task) {
-        return TaskDynamics.of(new Task(task.model(), task.entries()));
+        Model model = task.model();
+        List<Switch> switches =
+                Lists.transform(model.switches(), change -> change.between(change.source(), change.target()));
+        return TaskDynamics.of(
+                new Task(new Model(model.configurations(), switches, model.rules(), model.initial()), task.entries()));
     }
 }

@@ -15,22 +15,27 @@ public interface ClockDiagrams {
     int NO_LEVEL = 0;
 
     /** For a task without clocks. Whatever its number, each set is the marking's only state. */
-    ClockDiagrams UNTIMED = new ClockDiagrams() {
-        @Override
-        public int[] levelsOf(int set) {
-            return new int[0];
-        }
+    ClockDiagrams UNTIMED = allZero(0);
 
-        @Override
-        public int rootOf(int set) {
-            return END;
-        }
+    /** Returns diagrams in which each set has one member, with so many clocks that are all 0. */
+    static ClockDiagrams allZero(int clocks) {
+        return new ClockDiagrams() {
+            @Override
+            public int[] levelsOf(int set) {
+                return new int[clocks];
+            }
 
-        @Override
-        public void visitBranches(int node, BranchVisitor visitor) {
-            throw new IllegalArgumentException("no set has a level");
-        }
-    };
+            @Override
+            public int rootOf(int set) {
+                return END;
+            }
+
+            @Override
+            public void visitBranches(int node, BranchVisitor visitor) {
+                throw new IllegalArgumentException("no set has a level");
+            }
+        };
+    }
 
     /** Receives the values from {@code low} up to {@code end}, exclusive, and the node below them. */
     @FunctionalInterface

@@ -19,10 +19,14 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Source;
+import org.reachline.check.TaskSpaces;
+import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
@@ -31,12 +35,15 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.InterpretedSets;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.states.part.PartStore;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
@@ -76,6 +83,45 @@ final class ExchangedClaimsTest {
             Task task = seed % 4 == 0 ? withClaims(Models.parse(SwitchWebs.text(seed)), seed) : task(seed, 1);
             var _ = checkPlainly(RandomPropertiesTest.withProperties(task), seed);
         }
+    }
+
+    @Test
+    void questionsWithSinksOrARootAreJudgedOnTheKeptGraphs(@TempDir Path data) {
+        int loaded = 0;
+        for (long seed = 0; seed < SEEDS; seed++) {
+            String text = seed % 2 == 0 ? SwitchWebs.text(seed) : LineRings.text(seed, 1);
+            MemoryStore store = new MemoryStore();
+            try (LocalChecker checker = new LocalChecker(data, store, 2, 1 << 28)) {
+                checker.check(
+                                "plain",
+                                () -> ModelReader.parse(Models.sources(text)),
+                                CheckOptions.DEFAULT.keepingGraph(CheckOptions.Method.EXPLORE))
+                        .result()
+                        .join();
+            }
+            WholeGraphs graphs = new WholeGraphs(new PartStore(store));
+            try (LocalExplorer explorer = new LocalExplorer(
+                    data.resolve("explorer"), new MemoryPool(1 << 28), new TaskSpaces(), graphs, Integer.MAX_VALUE)) {
+                for (ScriptedRunner.Run run :
+                        checkPlainly(RandomPropertiesTest.withProperties(withClaims(Models.parse(text), seed)), seed)) {
+                    byte[] bytes = CanonicalTask.of(run.task()).bytes();
+                    Task task = CanonicalTask.decode(bytes);
+                    if (!task.claims().isEmpty() && graphs.of(task).isEmpty()) {
+                        Outcome outcome = explorer.start(bytes, CheckOptions.DEFAULT, 2)
+                                .outcome()
+                                .join();
+
+                        assertThat(outcome.verdicts())
+                                .as("seed %s", seed)
+                                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("trace")
+                                .isEqualTo(judged(task).verdicts());
+                        Outcomes.assertAgree(task, PlainExplorer.explore(task), outcome, "seed " + seed);
+                        loaded += outcome.work().exploredStates() == 0 ? 1 : 0;
+                    }
+                }
+            }
+        }
+        assertThat(loaded).isGreaterThan(SEEDS);
     }
 
     /** The last number is the most configurations of a task. Sinks and a root count, and the whole model has 6. */

@@ -52,9 +52,6 @@ final class ReuseLimitsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a task with configurations for the time beyond its exits has no kept graph",
-            failsWith = "states explored again")
     void aNewResponseAcrossSwitchesIsJudgedOnTheKeptGraph() {
         String shifts = """
                 module Station { place idle = 1, broken
@@ -65,6 +62,25 @@ final class ReuseLimitsTest {
         check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
 
         assertThat(statesExplored("data", shifts + "property mended : a.fail leads to a.mend within 20"))
+                .as("states explored again")
+                .isZero();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a graph does not tell which of its entries reach a state",
+            failsWith = "states explored again")
+    void aWaitFromOneOfSeveralEntriesIsJudgedOnTheKeptGraph() {
+        String shifts = """
+                module Station { place idle = 1, broken
+                  anytime transition fail : idle[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
+                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station }
+                configuration Setup { instance c : Station }  initial Setup
+                switch early : Setup -> Day  switch late : Setup -> Night  switch dusk : Day -> Night keep a
+                """;
+        check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
+
+        assertThat(statesExplored("data", shifts + "property next : c.broken leads to c.idle or a.broken within 20"))
                 .as("states explored again")
                 .isZero();
     }

@@ -19,7 +19,7 @@ import org.reachline.audit.Breach.Promise;
 final class CheckpointRules {
     private static final Pattern TASK = Pattern.compile("Task (\\w{8}) of job (\\S+) ");
     private static final Pattern EVENT = Pattern.compile(
-            "Run (\\w{8})\\w* in attempt (\\d+) (saved|starts from) (?:nothing|manifest-(\\d+)-(\\d+))");
+            "Run (\\w{8})\\w* in attempt (\\d+) (committed|starts from) (?:nothing|manifest-(\\d+)-(\\d+))");
 
     private final List<Round> rounds;
     private final List<Breach> breaches = new ArrayList<>();
@@ -34,7 +34,7 @@ final class CheckpointRules {
             return new Event(
                     line.group(1),
                     Long.parseLong(line.group(2)),
-                    line.group(3).equals("saved"),
+                    line.group(3).equals("committed"),
                     any ? Long.parseLong(line.group(4)) : -1,
                     any ? Long.parseLong(line.group(5)) : -1,
                     round,

@@ -13,8 +13,8 @@ import org.reachline.audit.Breach.Promise;
 class FaultRulesTest {
     private static final String SAVED = """
             Task 0123abcd of job j1 started on node-1
-            Run 0123abcdef in attempt 7 saved manifest-7-9
-            Run 0123abcdef in attempt 7 saved manifest-7-10
+            Run 0123abcdef in attempt 7 committed manifest-7-9
+            Run 0123abcdef in attempt 7 committed manifest-7-10
             """;
 
     @ParameterizedTest

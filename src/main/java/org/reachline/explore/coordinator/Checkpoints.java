@@ -273,12 +273,12 @@ final class Checkpoints {
                 log.commit(Cbor.write(pointer)),
                 _ -> {
                     LOG.debug(
-                            "Run {} in attempt {} saved {}",
+                            "Run {} in attempt {} committed {}",
                             session.run(),
                             session.attempt(),
                             pointer.id().manifest());
                     committing = false;
-                    LOG.debug("committed {}", pointer.manifest().name());
+
                     inDoubt = null;
                     learn(pointer, manifest);
                     committed.push(pointer);

@@ -33,7 +33,7 @@ export function counterexamples(job, result, asked) {
     const trace = findings.get(finding);
     const message = propertyFailures(result).find((one) => one.finding === finding)?.message;
     if (!trace) return say(`No path to show: ${message}.`);
-    if (trace.trace_left_out) return say(`${message ?? finding}. The trace is left out: ${trace.trace_left_out}.`);
+    if (trace.trace_left_out) return say(`${message ?? finding}; ${trace.trace_left_out}.`);
     stage.replaceChildren(element("p", { className: "quiet" }, "Replaying…"));
     try {
       // A name can be too long for a request.

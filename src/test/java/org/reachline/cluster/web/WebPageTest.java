@@ -621,7 +621,7 @@ class WebPageTest {
 
         open("/#/jobs/job");
 
-        assertThat(find("#remark").getText()).contains("The trace is left out");
+        assertThat(find("#remark").getText()).containsOnlyOnce("trace is left out");
         assertThat(find("main").getText()).doesNotContain("Step 0");
     }
 

@@ -140,7 +140,8 @@ final class OutdatedPasses {
                 VERDICT,
                 null,
                 model,
-                "Reachline has since mended how it " + work + "; submit the model under a new key");
+                "Reachline has since mended how it " + work
+                        + "; check the model again, and give it a new key if it had one");
     }
 
     private static <T> List<T> concat(List<T> some, List<T> more) {

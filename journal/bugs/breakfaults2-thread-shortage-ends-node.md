@@ -8,3 +8,4 @@ Case `breakfaults2-thread-shortage-ends-node`, found by a tester, a model. A nod
 - **Cost:** None.
 - **The case has a race:** It may begin the shortage before the restarted node's Java has started, which then exits with 3 as well. It must first wait until that node follows the leader.
 - **Not done:** Pools still throw when they cannot start a thread. If they queued the work instead, a lasting limit would hang commands in silence. Their other callers were not all examined.
+- **Since replaced:** [All threads now start patiently](breakfaults2-thread-shortage-strands-jobs.md#the-second-form), which needs no further tries and has other tests.

@@ -9,3 +9,4 @@ Left over from the case `public-waits-use-up-threads-and-fail-jobs`. Found by a 
 - **Cost:** None. The message may now name a configuration too.
 - **Later:** The job still failed for good, since its few tries followed each other at once. A driver or a task that lacks threads now has 60 tries on a cluster, with growing pauses.
   Tests: `DriverFailureTest.aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread` and `aTaskOutlastsAMinuteInWhichItsNodeCanStartNoThread`.
+- **Since replaced:** [All threads now start patiently](breakfaults2-thread-shortage-strands-jobs.md#the-second-form), which needs no further tries and has other tests.

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,23 @@ class ArchitectureTest {
     @Test
     void packagesFormNoCycleAtAnyDepth() {
         slices().matching("org.reachline.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    /** The event loop's thread starts with its node, and a command shares an export. */
+    @Test
+    void aNodeStartsAllItsThreadsPatiently() {
+        Pattern impatient = Pattern.compile("java\\.lang\\.Thread[\\w$]*\\.start.*"
+                + "|java\\.util\\.concurrent\\.(Executors\\.new|ForkJoinPool\\.|\\w*PoolExecutor\\.<init>).*"
+                + "|.*CompletableFuture\\.(\\w+Async|delayedExecutor)\\((?!.*Executor).*");
+        assertThat(PRODUCT.stream()
+                        .filter(resideInAnyPackage(patterns(List.of("platform.concurrent", "tools", "cli")))
+                                .negate())
+                        .filter(type -> type.getAccessesFromSelf().stream()
+                                .anyMatch(access -> impatient
+                                        .matcher(access.getTarget().getFullName())
+                                        .matches()))
+                        .map(JavaClass::getSimpleName))
+                .containsOnly("EventLoop", "SharedStretches");
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.raft.Replica;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,7 @@ final class BatchingLead implements Catalog.Lead {
 
     static BatchingLead start(Replica replica, long term) {
         BatchingLead lead = new BatchingLead(replica, term);
-        Thread.ofPlatform().daemon().name("catalog-lead").start(lead::run);
+        ThreadStarter.start("catalog-lead", lead::run);
         return lead;
     }
 

@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Table;
@@ -17,6 +15,7 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Replica;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /** Tells a founder or an operator what this node holds, and lends a copy. For one thread. */
 final class CopyReader {
@@ -91,8 +90,7 @@ final class CopyReader {
         }
         Lent opened = new Lent(digest, present, copies.open(digest));
         lent.set(opened);
-        CompletableFuture.delayedExecutor(LENT_FOR.toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> lent.compareAndSet(opened, null));
+        ThreadPools.delaying(LENT_FOR).execute(() -> lent.compareAndSet(opened, null));
         return opened.table();
     }
 

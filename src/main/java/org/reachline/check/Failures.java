@@ -28,11 +28,6 @@ public final class Failures {
         return hasReason(failure, NoVerdictException.Reason.OUT_OF_MEMORY);
     }
 
-    /** Java tells that from a full heap only by these words. */
-    public static boolean isLackOfThreads(String cause) {
-        return cause.contains("unable to create native thread");
-    }
-
     /** Whether the Java heap was full, which all jobs on a node share without any account. */
     public static boolean isFullHeap(String cause) {
         return cause.contains("Java heap space");

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.store.Folders;
 
 /** Tries a durable write in a folder, and leaves nothing there. A disk that hangs holds one thread. Thread-safe. */
@@ -24,8 +25,7 @@ public final class DiskProbe {
     /** Starts a write unless one is under way, and tells in the end how many bytes are free, or 0 if it failed. */
     public synchronized CompletableFuture<Long> start() {
         if (last.isDone()) {
-            last = CompletableFuture.supplyAsync(
-                    this::write, Thread.ofPlatform().daemon().name("catalog-probe")::start);
+            last = CompletableFuture.supplyAsync(this::write, work -> ThreadStarter.start("catalog-probe", work));
         }
         return last.copy();
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
@@ -64,7 +65,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
                 bytes -> CompletableFuture.completedFuture(bytes)
                         .thenComposeAsync(exchange::answer, exchange.calls)
                         .thenApply(Cbor::write));
-        Thread.ofPlatform().daemon().name("leftover-offers").start(exchange::keepOffering);
+        ThreadStarter.start("leftover-offers", exchange::keepOffering);
         return exchange;
     }
 
@@ -92,7 +93,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
         boolean failover = System.nanoTime() - followedAtNanos < FAILOVER.toNanos();
         LeftoverCollector collector = new LeftoverCollector(transport, offers, merger, leadEnded);
         CompletableFuture<Void> tried = new CompletableFuture<>();
-        Thread.ofPlatform().daemon().name("leftover-merges").start(() -> {
+        ThreadStarter.start("leftover-merges", () -> {
             offers.gather(
                     transport,
                     copies.nodes(),

@@ -5,6 +5,7 @@ import java.time.Duration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.LifeCycle;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /**
  * Frees a server that is stuck in closing itself.
@@ -22,7 +23,7 @@ final class CloseWatch {
 
     /** Watches a server that has started, until it has closed. */
     static void start(RaftServer.Division division) {
-        Thread.ofPlatform().daemon().name("catalog-close-watch").start(() -> watch(division));
+        ThreadStarter.start("catalog-close-watch", () -> watch(division));
     }
 
     private static void watch(RaftServer.Division division) {

@@ -10,6 +10,7 @@ import org.reachline.catalog.guard.Tickets;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.RunStanding;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
@@ -82,7 +83,7 @@ final class LeaderWatch {
     CompletableFuture<Void> review(Peer leader) {
         Contact latest = contact;
         if (look.isDone() && clock.read() - latest.heardNanos() > quietNanos) {
-            look = CompletableFuture.runAsync(() -> lookFor(leader, latest), Thread::startVirtualThread);
+            look = CompletableFuture.runAsync(() -> lookFor(leader, latest), ThreadStarter::startVirtual);
         }
         return look;
     }

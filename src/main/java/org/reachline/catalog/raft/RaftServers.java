@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -14,6 +15,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,15 +82,18 @@ final class RaftServers {
 
     /** Closes a server. Ratis waits without a limit for entries to be applied, which a failed log can prevent. */
     static void close(RaftServer.Division division) {
-        Thread closer = Thread.ofPlatform().daemon().name("catalog-close").start(() -> {
+        CountDownLatch closed = new CountDownLatch(1);
+        Thread closer = Thread.ofPlatform().daemon().name("catalog-close").unstarted(() -> {
             division.close();
             try {
                 division.getRaftServer().close();
             } catch (IOException e) {
                 LOG.warn("The catalog's log did not close", e);
             }
+            closed.countDown();
         });
-        Uninterruptibles.joinUninterruptibly(closer, CLOSE_TIMEOUT);
+        ThreadStarter.start(closer);
+        var _ = Uninterruptibles.awaitUninterruptibly(closed, CLOSE_TIMEOUT);
         closer.interrupt();
     }
 }

@@ -3,17 +3,19 @@ package org.reachline.check.job;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.PatientPool;
 import org.reachline.platform.concurrent.SchedulingThread;
+import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.memory.JobBudget;
 
 /**
@@ -31,7 +33,8 @@ public final class DriverThreads implements AutoCloseable {
     private static final int STUCK_LOOKS = 120;
 
     private final int threads;
-    private final ThreadPoolExecutor pool;
+    private final PatientPool pool;
+    private final Queue<Step> waiting = new PriorityBlockingQueue<>(1, Comparator.comparingLong(step -> step.job));
     private final ScheduledExecutorService watch = new SchedulingThread("job-watch");
     private final Set<Step> running = ConcurrentHashMap.newKeySet();
     private final AtomicLong jobs = new AtomicLong();
@@ -88,14 +91,7 @@ public final class DriverThreads implements AutoCloseable {
 
     DriverThreads(int threads, Duration look) {
         this.threads = threads;
-        pool = new ThreadPoolExecutor(
-                threads,
-                threads,
-                0,
-                TimeUnit.SECONDS,
-                new PriorityBlockingQueue<>(1, Comparator.comparingLong(step -> ((Step) step).job)),
-                Thread.ofPlatform().daemon().name("job-", 0).factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
+        pool = ThreadPools.queueing("job-", threads);
         var _ = watch.scheduleWithFixedDelay(this::look, look.toNanos(), look.toNanos(), TimeUnit.NANOSECONDS);
     }
 
@@ -111,7 +107,10 @@ public final class DriverThreads implements AutoCloseable {
 
     private Executor forJob(long job, Consumer<Throwable> onStuck) {
         JobBudget budget = new JobBudget();
-        return action -> pool.execute(new Step(job, budget, action, onStuck));
+        return action -> {
+            waiting.add(new Step(job, budget, action, onStuck));
+            pool.execute(() -> waiting.remove().run());
+        };
     }
 
     /** Drops the steps that have not begun, and all later ones. */
@@ -137,12 +136,6 @@ public final class DriverThreads implements AutoCloseable {
                 + (int) running.stream()
                         .filter(step -> step.looks >= LONG_LOOKS)
                         .count();
-        if (size > pool.getCorePoolSize()) {
-            pool.setMaximumPoolSize(size);
-            pool.setCorePoolSize(size);
-        } else if (size < pool.getCorePoolSize()) {
-            pool.setCorePoolSize(size);
-            pool.setMaximumPoolSize(size);
-        }
+        pool.resize(size);
     }
 }

@@ -38,7 +38,6 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
-import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.states.encoding.PackedGraphs;
@@ -377,10 +376,6 @@ final class JobDriver implements Job {
         if (soFar.filter(answer -> answer.outcome().undecidedClaims() == 0).isPresent()) {
             takeAnswer(part, soFar.orElseThrow());
             return;
-        }
-        if (Completions.unwrap(failure) instanceof OutOfMemoryError lack && Failures.isLackOfThreads(lack.toString())) {
-            // That says nothing of the task, so it costs this driver, and none of the claims.
-            throw lack;
         }
         if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS)
                 && agenda.cutter().dropStandstills(part)) {

@@ -1,6 +1,7 @@
 package org.reachline.check.plan;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,6 +24,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /**
  * Answers a task at the cost of only those questions that nobody has answered or is answering. It takes verdicts from the
@@ -73,7 +74,7 @@ public final class AssembledRun implements TaskRun {
         if (!Planner.mayShareResults(options)) {
             return runs.apply(RunRequest.exactly(task, options, claimNames));
         }
-        return new AssembledRun(runs, executor, CompletableFuture.delayedExecutor(REVIEW_MILLIS, TimeUnit.MILLISECONDS))
+        return new AssembledRun(runs, executor, ThreadPools.delaying(Duration.ofMillis(REVIEW_MILLIS)))
                 .begin(() -> planner.remainder(task, options), () -> SplitTask.of(task, options, claimNames));
     }
 

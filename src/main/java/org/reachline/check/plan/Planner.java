@@ -5,8 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -27,6 +26,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
@@ -59,8 +59,7 @@ public final class Planner implements AutoCloseable {
     private final WholeGraphs wholeGraphs;
     private final TaskAnswerer answerer;
     private final TaskHistory history;
-    private final ExecutorService planners = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("plan-", 0).stackSize(STACK_BYTES).factory());
+    private final Executor planners = ThreadPools.growing("plan-", STACK_BYTES);
 
     public Planner(Store store, MemoryPool memory) {
         this(store, memory, LEAST_KEPT_MILLIS, LEAST_COMPOSED_MILLIS);

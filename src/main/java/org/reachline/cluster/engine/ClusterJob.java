@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -24,6 +23,7 @@ import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
@@ -128,6 +128,6 @@ final class ClusterJob {
                             }
                             return result;
                         },
-                        last -> (job.hasHadItsTurn() ? steps : ForkJoinPool.commonPool()).execute(last));
+                        last -> (job.hasHadItsTurn() ? steps : ThreadPools.SHARED).execute(last));
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.reachline.cluster.protocol.NodeSpeed;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /**
  * Measures how fast this node's cores work for it, on a thread of its own. The figure means something only beside those of
@@ -61,7 +62,7 @@ final class SpeedMeter implements AutoCloseable {
 
     static SpeedMeter start(int threads, BooleanSupplier idle, BooleanSupplier sharesMachine) {
         SpeedMeter meter = new SpeedMeter(threads, idle, sharesMachine);
-        Thread.ofPlatform().daemon().name("speed").start(meter::run);
+        ThreadStarter.start("speed", meter::run);
         return meter;
     }
 

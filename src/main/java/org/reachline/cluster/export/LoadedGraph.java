@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,8 @@ import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.store.ScratchFile;
@@ -64,13 +65,7 @@ final class LoadedGraph implements AutoCloseable {
     LoadedGraph(String digest, PackedSources sources, GraphSource source, NumberedGraph.Means means) {
         this.digest = digest;
         this.means = means;
-        threads = Executors.newFixedThreadPool(
-                means.walkers(),
-                Thread.ofPlatform()
-                        .daemon()
-                        .name("export-", 0)
-                        .stackSize(STACK_BYTES)
-                        .factory());
+        threads = ThreadPools.withStacks("export-", means.walkers(), STACK_BYTES);
         writer = start(() -> new JobBudget().call(() -> load(ModelReader.read(sources.unpack()), source)));
     }
 
@@ -122,7 +117,7 @@ final class LoadedGraph implements AutoCloseable {
         List<Stretch> left = List.copyOf(stretches.values());
         stretches.clear();
         threads.shutdown();
-        Thread.ofPlatform().daemon().name("export-end").start(() -> {
+        ThreadStarter.start("export-end", () -> {
             threads.close();
             var _ = OptionalWork.run("the files of an export", () -> {
                 Optional.ofNullable(graph).ifPresent(NumberedGraph::close);

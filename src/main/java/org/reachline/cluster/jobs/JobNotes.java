@@ -2,6 +2,7 @@ package org.reachline.cluster.jobs;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ public final class JobNotes {
 
     private final Catalog.Lead lead;
     private final Table<String, String, Note> notes = TreeBasedTable.create();
+    private final Set<String> spentEarlier;
 
     public JobNotes(Catalog.Lead lead) {
         this.lead = lead;
@@ -41,6 +43,7 @@ public final class JobNotes {
             int slash = key.lastIndexOf('/');
             notes.put(key.substring(PREFIX.length(), slash), key.substring(slash + 1), Records.read(value, Note.class));
         });
+        spentEarlier = new HashSet<>(notes.column(LAST_RESORT).keySet());
     }
 
     /** Returns the jobs that have notes. */
@@ -59,11 +62,10 @@ public final class JobNotes {
         return begun == null ? 0 : Math.max(0, ageMillis - begun.begunAtAgeMillis());
     }
 
-    /** Notes that a job which may be what ends its nodes can now run on the leader. Tells whether that is news. */
+    /** Notes that a job which may be what ends its nodes can now run on the leader. Returns false if an earlier leader has noted it. */
     public boolean spendLastResort(String job) {
-        boolean unspent = !notes.contains(job, LAST_RESORT);
         putIfAbsent(job, LAST_RESORT, 0);
-        return unspent;
+        return !spentEarlier.contains(job);
     }
 
     /** Notes that a job waits for a run that has checkpoints. */
@@ -113,6 +115,7 @@ public final class JobNotes {
                 notes.row(job).keySet().stream().map(name -> keyOf(job, name)).collect(Collectors.toSet());
         if (!keys.isEmpty()) {
             notes.row(job).clear();
+            spentEarlier.remove(job);
             var _ = lead.write(Map.of(), keys);
         }
     }

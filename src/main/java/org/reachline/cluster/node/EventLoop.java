@@ -16,6 +16,7 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.memory.OldGeneration;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Listener;
@@ -130,7 +131,7 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     @Override
     public CompletableFuture<Boolean> isListening(Peer node) {
         return CompletableFuture.supplyAsync(
-                () -> PortProbe.isListening(node.host(), node.port()), Thread::startVirtualThread);
+                () -> PortProbe.isListening(node.host(), node.port()), ThreadStarter::startVirtual);
     }
 
     @Override

@@ -33,6 +33,7 @@ import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.worker.NodeWorker;
+import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.NettyTransport;
@@ -204,8 +205,7 @@ public final class Node implements AutoCloseable {
         if (catalog.isMember()) {
             joined.complete(null);
         } else if (!closed) {
-            CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
-                    .execute(() -> pollMembership(joined));
+            ThreadPools.delaying(Duration.ofMillis(POLL_MILLIS)).execute(() -> pollMembership(joined));
         }
     }
 

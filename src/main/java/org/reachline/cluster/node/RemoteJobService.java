@@ -25,6 +25,7 @@ import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
@@ -173,7 +174,7 @@ final class RemoteJobService implements JobService {
         return send(new ClientRequest.IfSmall(call), wait, response -> response)
                 .thenCompose(first -> first.kind() == Response.Kind.HELD_BACK
                         ? CompletableFuture.supplyAsync(
-                                () -> sendInTurn(call, wait).orElse(first), Thread::startVirtualThread)
+                                () -> sendInTurn(call, wait).orElse(first), ThreadStarter::startVirtual)
                         : CompletableFuture.completedFuture(first))
                 .thenApply(response -> response.value(type));
     }

@@ -14,8 +14,6 @@ public final class FailureBudget {
         INTERRUPTED(0),
         /** A file broke, and other nodes may do better. */
         FILE_BROKEN(1),
-        /** The node was at its limit on threads, which other work or another process may have used up. */
-        NO_THREADS(1),
         /** A task found the heap full, and another owner's work is the likelier cause. */
         HEAP_OF_OTHERS(6),
         DISK_FULL(10),
@@ -39,7 +37,7 @@ public final class FailureBudget {
         public String label() {
             Failure shown = switch (this) {
                 case DISK_TOO_SMALL -> DISK_FULL;
-                case FILE_BROKEN, NO_THREADS -> INTERRUPTED;
+                case FILE_BROKEN -> INTERRUPTED;
                 default -> this;
             };
             return shown.name().toLowerCase(Locale.ROOT);

@@ -6,6 +6,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /**
  * Ends a process that does little but collect garbage. With a heap that is just full, the JVM can go on like that for
@@ -35,7 +36,7 @@ public final class HeapWatch {
 
     /** Watches for as long as the process lives. */
     public static void start(int exitCode) {
-        Thread.ofPlatform().daemon().name("heap-watch").start(() -> {
+        ThreadStarter.start("heap-watch", () -> {
             GarbageCollectorMXBean[] collectors =
                     ManagementFactory.getGarbageCollectorMXBeans().toArray(GarbageCollectorMXBean[]::new);
             HeapWatch watch = new HeapWatch();

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /**
  * Passes a log on by a thread of its own, so that a reader that stops reading cannot stop the node. What does not fit
@@ -30,7 +31,7 @@ public final class LogSpool extends OutputStream {
 
     LogSpool(OutputStream reader) {
         this.reader = reader;
-        Thread.ofPlatform().daemon().name("log").start(this::passOn);
+        ThreadStarter.start("log", this::passOn);
     }
 
     public static LogSpool takeOverStandardError() {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.reachline.check.Failures;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.policy.Entitlement;
@@ -83,7 +82,7 @@ final class Attempts {
     }
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
-        Attempt attempt = seat(run, nextNumber(), run.task.payer(), seats, guest);
+        Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
@@ -108,10 +107,6 @@ final class Attempts {
         run.task.tellVerdicts(attempt);
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
-    }
-
-    long nextNumber() {
-        return numbering.next();
     }
 
     void resize(Attempt attempt, List<AttemptSeat> seats) {
@@ -205,10 +200,6 @@ final class Attempts {
                         cause,
                         ending);
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
-            case TaskEnding.Crashed(String cause)
-            when lacksThreads(cause) -> fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
-            case TaskEnding.NoVerdict(var _, String cause, var _)
-            when lacksThreads(cause) -> fail(attempt, FailureBudget.Failure.NO_THREADS, cause, ending);
             case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
@@ -301,11 +292,6 @@ final class Attempts {
 
     void stopAll(AwaitedTask task, String how) {
         task.runs().forEach(run -> Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, how)));
-    }
-
-    /** A local check does not pause between attempts, so it cannot wait for threads. */
-    private boolean lacksThreads(String cause) {
-        return !fleet.local && Failures.isLackOfThreads(cause);
     }
 
     /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */

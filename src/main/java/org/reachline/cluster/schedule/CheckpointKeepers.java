@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.platform.transport.Peer;
@@ -24,6 +25,7 @@ final class CheckpointKeepers {
     private record Keeper(WorkerHost host, long number) {}
 
     private final CheckpointLedger checkpoints;
+    private final LeadNumbering numbering;
     private final Fleet fleet;
     private final Runs runs;
     private final Attempts attempts;
@@ -36,8 +38,9 @@ final class CheckpointKeepers {
     private List<WorkerHost> usableBefore = List.of();
     private long roundAtMillis = Long.MIN_VALUE;
 
-    CheckpointKeepers(CheckpointLedger checkpoints, Fleet fleet, Runs runs, Attempts attempts, Orphans orphans) {
-        this.checkpoints = checkpoints;
+    CheckpointKeepers(Lead lead, Fleet fleet, Runs runs, Attempts attempts, Orphans orphans) {
+        this.checkpoints = lead.checkpoints();
+        this.numbering = lead.numbering();
         this.fleet = fleet;
         this.runs = runs;
         this.attempts = attempts;
@@ -80,7 +83,7 @@ final class CheckpointKeepers {
     private void appoint(String run, List<WorkerHost> usable) {
         List<WorkerHost> workers = fleet.offCatalog(usable);
         List<WorkerHost> choice = workers.isEmpty() ? usable : workers;
-        Keeper keeper = new Keeper(choice.get(Math.floorMod(run.hashCode(), choice.size())), attempts.nextNumber());
+        Keeper keeper = new Keeper(choice.get(Math.floorMod(run.hashCode(), choice.size())), numbering.next());
         byRun.put(run, keeper);
         List<Peer> spares = fleet.spares(List.of(new AttemptSeat(keeper.host(), 0)), usable, run.hashCode());
         keeper.host().send(new LeaderOrder.Keep(run, keeper.number(), spares, checkpoints.entries(run)));

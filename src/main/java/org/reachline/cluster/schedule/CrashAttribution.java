@@ -10,7 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 
 /**
  * The nodes that were lost under one piece of work, a run or a job's driver, since it last made progress. They may have
@@ -74,7 +74,7 @@ final class CrashAttribution {
     private boolean anyTriedInVain;
 
     /** A try on a member that the catalog cannot spare even when all are up. */
-    enum LastResort {
+    private enum LastResort {
         UNASKED,
         ALLOWED,
         /** An earlier leader allowed it, and is gone. */
@@ -145,12 +145,12 @@ final class CrashAttribution {
     }
 
     /** Asks for its last resort, once nothing else is left to tell it from bad nodes. */
-    void seekLastResort(Fleet fleet, Supplier<LastResort> asking) {
+    void seekLastResort(Fleet fleet, BooleanSupplier asking) {
         if (setbacksByOrigin.size() >= LOSSES_TO_RISK_THE_CATALOG
                 && !endedANode()
                 && fleet.allMembersUp()
                 && !fleet.catalogOutlivesALoss()) {
-            lastResort = asking.get();
+            lastResort = asking.getAsBoolean() ? LastResort.ALLOWED : LastResort.SPENT;
         }
     }
 

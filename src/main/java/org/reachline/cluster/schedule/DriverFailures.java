@@ -11,31 +11,17 @@ import org.reachline.cluster.policy.FailureBudget;
  * the job is held to blame only if it keeps failing.
  */
 final class DriverFailures {
-    private static final long FIRST_PAUSE_MILLIS = 1_000;
-    private static final long LONGEST_PAUSE_MILLIS = 15_000;
-
     private final Set<String> nodes = new HashSet<>();
     private final FailureBudget budget = new FailureBudget();
-    private long pauseMillis;
-    private long retryAtMillis = Long.MIN_VALUE;
 
     /** Records a failure on a node that still drives the job, and tells whether it may be tried again. */
     boolean add(ScheduledJob job, WorkerHost host, String cause, long nowMillis) {
         nodes.add(host.peer().name());
-        if (Failures.isLackOfThreads(cause)) {
-            pauseMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
-            retryAtMillis = nowMillis + pauseMillis;
-            return budget.spend(FailureBudget.Failure.NO_THREADS);
-        }
         if (Failures.isFullHeap(cause)) {
             host.fullHeaps.add(job, nowMillis);
         }
         boolean alone = host.driven.size() == 1 && host.attempts.isEmpty();
         return budget.spend(alone ? FailureBudget.Failure.DRIVER_ALONE : FailureBudget.Failure.DRIVER_CROWDED);
-    }
-
-    boolean pausing(long nowMillis) {
-        return nowMillis < retryAtMillis;
     }
 
     /** Puts first the nodes that it has not failed on, then those with the most memory for each job. */

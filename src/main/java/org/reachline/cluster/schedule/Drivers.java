@@ -3,7 +3,6 @@ package org.reachline.cluster.schedule;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -176,9 +175,7 @@ final class Drivers {
     }
 
     private void seatInTurn(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
-        Set<ScheduledJob> passedOver =
-                new HashSet<>(Maps.filterValues(failures, failed -> failed.pausing(environment.nowMillis()))
-                        .keySet());
+        Set<ScheduledJob> passedOver = new HashSet<>();
         for (ScheduledJob job;
                 !usable.isEmpty()
                         && undeliveredBytes < MOST_UNDELIVERED_BYTES

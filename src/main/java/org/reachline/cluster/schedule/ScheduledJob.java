@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LedgerEntry;
@@ -64,7 +64,6 @@ final class ScheduledJob {
 
     private long askedAtMillis;
     private long driverNumber;
-    private CrashAttribution.LastResort lastResort = CrashAttribution.LastResort.UNASKED;
 
     /** By the run, since jobs that share one may name its claims differently. */
     private final Map<String, List<String>> claimNames = new HashMap<>();
@@ -100,14 +99,7 @@ final class ScheduledJob {
 
     /** One leader lets a job's driver and runs risk the catalog, and no later one, which might else be ended in its turn. */
     void seekLastResort(Fleet fleet, JobNotes notes) {
-        Supplier<CrashAttribution.LastResort> asking = () -> {
-            if (lastResort == CrashAttribution.LastResort.UNASKED) {
-                lastResort = notes.spendLastResort(id())
-                        ? CrashAttribution.LastResort.ALLOWED
-                        : CrashAttribution.LastResort.SPENT;
-            }
-            return lastResort;
-        };
+        BooleanSupplier asking = () -> notes.spendLastResort(id());
         suspicion.seekLastResort(fleet, asking);
         awaited.forEach(task -> task.runs().forEach(run -> run.suspicion.seekLastResort(fleet, asking)));
     }

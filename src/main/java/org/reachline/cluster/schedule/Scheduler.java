@@ -67,7 +67,7 @@ public final class Scheduler {
         turns = new MethodTurns(fleet, runs, attempts);
         express = new ExpressLane(fleet, attempts);
         evacuation = new Evacuation(fleet, runs, attempts, drivers);
-        keepers = new CheckpointKeepers(lead.checkpoints(), fleet, runs, attempts, orphans);
+        keepers = new CheckpointKeepers(lead, fleet, runs, attempts, orphans);
         takeover = new Takeover(now());
         lead.jobs()
                 .newest()

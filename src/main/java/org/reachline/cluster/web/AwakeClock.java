@@ -3,6 +3,7 @@ package org.reachline.cluster.web;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /** Counts the time in which this process runs, and not that in which it is suspended, as by Ctrl-Z. Thread-safe. */
 final class AwakeClock {
@@ -29,7 +30,7 @@ final class AwakeClock {
     }
 
     private AwakeClock ticking() {
-        Thread.ofPlatform().daemon().name("awake-clock").start(() -> {
+        ThreadStarter.start("awake-clock", () -> {
             while (true) {
                 LockSupport.parkNanos(TICK_NANOS);
                 var _ = nanos();

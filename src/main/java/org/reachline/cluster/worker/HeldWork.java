@@ -96,10 +96,7 @@ public final class HeldWork {
                 Optional.ofNullable(kept.remove(number)).ifPresent(ReportedCheckpoints::close);
                 engine.abort(run, number);
             }
-            case LeaderOrder.Discard(List<String> runs) -> {
-                // What stays is reported again.
-                var _ = OptionalWork.run("the deletion of old checkpoints", () -> runs.forEach(engine::discard));
-            }
+            case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
         }
     }
 

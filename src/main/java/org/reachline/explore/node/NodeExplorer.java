@@ -20,6 +20,7 @@ import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
@@ -199,7 +200,7 @@ public final class NodeExplorer implements AutoCloseable {
                     .unstarted(() -> budget.run(() -> drive(actor, afterwards)));
             actor.wakeBy(() -> LockSupport.unpark(thread));
             actor.meterBy(() -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
-            thread.start();
+            ThreadStarter.start(thread);
         }
 
         private static void drive(Actor actor, Runnable afterwards) {

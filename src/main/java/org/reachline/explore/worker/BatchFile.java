@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /** The content of a checkpoint's file: one batch, which is compressed just if that makes it shorter, and then the complement of its length. */
 final class BatchFile {
@@ -20,7 +21,7 @@ final class BatchFile {
 
     /** Links the compressor in the background. That takes a fifth of a second, for which a whole team would wait. */
     static void prepare() {
-        Thread.ofPlatform().daemon().name("preload").start(() -> Zstd.compress(new byte[1], LEVEL));
+        ThreadStarter.start("preload", () -> Zstd.compress(new byte[1], LEVEL));
     }
 
     /** Compresses a batch if a sample of it shrinks enough.  */

@@ -25,18 +25,22 @@ public final class Coroutine implements AutoCloseable {
     /** Runs the code up to its first question. The driver later gets its result, or what it throws. */
     public <T> void start(String name, Supplier<T> code, Consumer<T> then) {
         Supplier<T> interruptible = Interruption.shared(code);
-        Thread.ofPlatform().name(name).daemon().stackSize(STACK_BYTES).start(() -> {
-            codeMayRun.acquireUninterruptibly();
-            try {
-                T result = interruptible.get();
-                forDriver = () -> then.accept(result);
-            } catch (RuntimeException | Error failure) {
-                forDriver = () -> {
-                    throw failure;
-                };
-            }
-            driverMayRun.release();
-        });
+        ThreadStarter.start(Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .stackSize(STACK_BYTES)
+                .unstarted(() -> {
+                    codeMayRun.acquireUninterruptibly();
+                    try {
+                        T result = interruptible.get();
+                        forDriver = () -> then.accept(result);
+                    } catch (RuntimeException | Error failure) {
+                        forDriver = () -> {
+                            throw failure;
+                        };
+                    }
+                    driverMayRun.release();
+                }));
         resume();
     }
 

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,11 +34,7 @@ public final class Crew {
     /** Starts or ends helpers. A crew of one holds no threads. */
     public void resize(int size) {
         while (size() < size) {
-            helpers.add(Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                    .daemon()
-                    .name("crew-" + size())
-                    .stackSize(Parallel.STACK_BYTES)
-                    .factory()));
+            helpers.add(ThreadPools.withStacks("crew-" + size() + "-", 1, Parallel.STACK_BYTES));
         }
         while (size() > size) {
             helpers.removeLast().shutdown();

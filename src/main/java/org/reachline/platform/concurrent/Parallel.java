@@ -2,9 +2,9 @@ package org.reachline.platform.concurrent;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -37,17 +37,19 @@ public final class Parallel {
         }));
         Thread.Builder builder =
                 Thread.ofPlatform().daemon().name("parallel-", 0).stackSize(STACK_BYTES);
-        List<Thread> started = new ArrayList<>();
-        while (started.size() < Math.min(threads, items.size())) {
-            started.add(builder.start(() -> {
+        CountDownLatch ended = new CountDownLatch(Math.min(threads, items.size()));
+        for (long left = ended.getCount(); left > 0; left--) {
+            ThreadStarter.start(builder.unstarted(() -> {
                 try {
                     var _ = share.get();
                 } catch (RuntimeException | Error thrown) {
                     failure.compareAndSet(null, thrown);
+                } finally {
+                    ended.countDown();
                 }
             }));
         }
-        started.forEach(Uninterruptibles::joinUninterruptibly);
+        Uninterruptibles.awaitUninterruptibly(ended);
         Optional.ofNullable(failure.get()).ifPresent(Throwables::throwIfUnchecked);
         return IntStream.range(0, items.size()).mapToObj(results::get).toList();
     }

@@ -1,8 +1,5 @@
 package org.reachline.platform.concurrent;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionHandler;
 import java.util.concurrent.ThreadFactory;
@@ -11,16 +8,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A pool whose threads end when idle. While the process is at its limit on threads, a task waits, and its caller goes on. */
-final class PatientPool extends ThreadPoolExecutor {
+public final class PatientPool extends ThreadPoolExecutor {
     private static final long IDLE_SECONDS = 60;
-    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-
-    /** Has a pool once for each thread that it could not start. */
-    private static final BlockingQueue<PatientPool> LACKING = new LinkedBlockingQueue<>();
-
-    static {
-        Thread.ofPlatform().daemon().name("thread-starter").start(PatientPool::startLackingThreads);
-    }
 
     PatientPool(int threads, int maxQueued, ThreadFactory factory, RejectedExecutionHandler excess) {
         super(threads, threads, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(maxQueued), factory, excess);
@@ -46,25 +35,18 @@ final class PatientPool extends ThreadPoolExecutor {
             if (!getQueue().offer(once)) {
                 getRejectedExecutionHandler().rejectedExecution(once, this);
             }
-            LACKING.add(this);
+            ThreadStarter.patiently(this::prestartCoreThread);
         }
     }
 
-    private static void startLackingThreads() {
-        while (true) {
-            PatientPool pool = Uninterruptibles.takeUninterruptibly(LACKING);
-            while (!pool.getsThread()) {
-                Uninterruptibles.sleepUninterruptibly(RETRY_PAUSE);
-            }
-        }
-    }
-
-    private boolean getsThread() {
+    /** One thread calls it at a time. */
+    public void resize(int threads) {
+        setMaximumPoolSize(Math.max(threads, getCorePoolSize()));
         try {
-            var _ = prestartCoreThread();
-            return true;
+            setCorePoolSize(threads);
         } catch (OutOfMemoryError _) {
-            return false;
+            ThreadStarter.patiently(this::prestartAllCoreThreads);
         }
+        setMaximumPoolSize(threads);
     }
 }

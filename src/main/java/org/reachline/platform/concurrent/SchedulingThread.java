@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class SchedulingThread extends ScheduledThreadPoolExecutor {
     public SchedulingThread(String name) {
         super(1, Thread.ofPlatform().daemon().name(name).factory());
+        // Its owner is made as the process starts, whereas its first task may come in a lack of threads.
+        ThreadStarter.patiently(this::prestartCoreThread);
     }
 
     @Override

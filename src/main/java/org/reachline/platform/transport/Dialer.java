@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.reachline.platform.concurrent.ThreadStarter;
 
 /**
  * A lane's outgoing links: one for each peer and topic, so that no topic waits behind another. A link is opened on
@@ -81,7 +82,7 @@ final class Dialer {
             return CompletableFuture.completedFuture(InetAddresses.forString(host));
         }
         CompletableFuture<InetAddress> address = new CompletableFuture<>();
-        Thread.ofPlatform().daemon().name("resolve " + host).start(() -> {
+        ThreadStarter.start("resolve " + host, () -> {
             try {
                 address.complete(InetAddress.getByName(host));
             } catch (UnknownHostException e) {

@@ -70,22 +70,6 @@ final class PartlyJudgedTest {
     }
 
     @Test
-    void aLackOfThreadsCostsTheDriverAndLeavesNoClaimUndecided() {
-        Job job = start(
-                LINE,
-                CheckOptions.DEFAULT,
-                task -> new Run(
-                        CompletableFuture.failedFuture(new OutOfMemoryError("unable to create native thread")),
-                        stuck(task).interim(),
-                        Progress.NONE));
-
-        assertThat(job.result().join()).isInstanceOf(Result.Unanswered.class);
-        assertThat(((JobDriver) job).ranOutOfHeap())
-                .as("the cluster tries another driver")
-                .isTrue();
-    }
-
-    @Test
     void soDoesALackOfMemory() {
         Job job = start(LINE, CheckOptions.DEFAULT, task -> failed(task, Reason.OUT_OF_MEMORY));
 

@@ -59,40 +59,6 @@ class DriverFailureTest {
     }
 
     @Test
-    void aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThread() {
-        Simulation cluster = Simulation.settled(1);
-        cluster.nodes.getFirst().failingDrives = Integer.MAX_VALUE;
-        SimulatedClient client = submit(cluster);
-        var _ = cluster.time.runUntil(client::done, 10_000);
-
-        cluster.nodes.getFirst().failingDrives = 0;
-        cluster.finish(LIMIT_MILLIS);
-
-        assertThat(client.result()).matches(result -> result.status() == Status.COMPLETE);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aTaskOutlastsAMinuteInWhichItsNodeCanStartNoThread(boolean asACrash) {
-        Simulation cluster = Simulation.settled(1);
-        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 10, 1)));
-        String cause = "out of memory: unable to create native thread";
-        for (int look = 0; look < 120; look++) {
-            cluster.time.pass(500);
-            cluster.attempts
-                    .getLast()
-                    .ending()
-                    .complete(
-                            asACrash
-                                    ? new TaskEnding.Crashed(cause)
-                                    : new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, cause));
-        }
-        cluster.finish(LIMIT_MILLIS);
-
-        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
-    }
-
-    @Test
     void aTaskOutlastsAnotherOwnersJobsThatFillTheHeap() {
         assertThat(afterFullHeaps("bob", 60_000).status()).isEqualTo(Status.COMPLETE);
     }
@@ -127,19 +93,6 @@ class DriverFailureTest {
         }
         cluster.finish(10 * LIMIT_MILLIS);
         return client.result();
-    }
-
-    @Test
-    void filesThatANodeHadNoThreadToDeleteGoLater() {
-        Simulation cluster = Simulation.settled(1);
-        SimulatedNode node = cluster.nodes.getFirst();
-        node.failingDiscards = 2;
-        node.storedRuns.add("unneeded");
-
-        var _ = cluster.time.runUntil(node.storedRuns::isEmpty, 60 * LIMIT_MILLIS);
-
-        assertThat(node.failingDiscards).isNegative();
-        assertThat(node.storedRuns).isEmpty();
     }
 
     @Test

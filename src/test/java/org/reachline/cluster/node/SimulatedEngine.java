@@ -42,7 +42,7 @@ final class SimulatedEngine implements Engine {
         life.node().drives++;
         life.node().lastDriver = requests;
         if (life.node().failingDrives-- > 0) {
-            throw new OutOfMemoryError("unable to create native thread");
+            throw new OutOfMemoryError("Java heap space");
         }
         if (life.node().tooLarge.contains(job.model())) {
             return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
@@ -103,9 +103,6 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public void discard(String run) {
-        if (life.node().failingDiscards-- > 0) {
-            throw new OutOfMemoryError("unable to create native thread");
-        }
         life.node().storedRuns.remove(run);
     }
 

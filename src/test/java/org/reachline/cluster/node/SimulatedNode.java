@@ -44,7 +44,7 @@ final class SimulatedNode {
 
     long retentionMillis;
     int drives;
-    int failingDiscards;
+
     Engine.TaskRequests lastDriver;
 
     /** How many more orders to drive a job, and to start an attempt, throw. */

@@ -13,6 +13,7 @@ import org.reachline.model.language.text.Allowance;
  * @param invariant the violated invariant, for that kind only
  * @param property the property that fails, for that kind only
  * @param judgedIn the configuration of a local property, which need not be the one that the trace ends in
+ * @param configuration where the trace ends; null only for a claim whose trace is left out and could end in several
  * @param loop the index of the entry from which the rest of the trace repeats for ever, if it does
  * @param traceLeftOut says why the trace is empty although the fault is reachable; null if the trace is whole
  */
@@ -22,7 +23,7 @@ public record Counterexample(
         @Nullable String invariant,
         @Nullable String property,
         @JsonProperty("judged_in") @Nullable String judgedIn,
-        String configuration,
+        @Nullable String configuration,
         List<Entry> trace,
         @Nullable Integer loop,
         @JsonProperty("trace_left_out") @Nullable String traceLeftOut) {
@@ -81,7 +82,7 @@ public record Counterexample(
                 || (kind == Kind.PROPERTY && Allowance.FAIR_PATH_EXISTS.word().equals(property));
     }
 
-    /** Returns the configuration that the finding belongs to, or null if that is the whole graph. */
+    /** Returns the configuration that the finding belongs to, or null if that is the whole graph or not known. */
     public @Nullable String site() {
         return concernsOwnProperty() ? judgedIn : configuration;
     }

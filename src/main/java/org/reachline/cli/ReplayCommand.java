@@ -91,7 +91,7 @@ final class ReplayCommand implements Callable<Integer> {
             Counterexample claim = Json.read(json, Counterexample.class);
             checkArgument(
                     claim.kind() != null
-                            && claim.configuration() != null
+                            && (claim.configuration() != null || claim.traceLeftOut() != null)
                             && claim.trace() != null
                             && !claim.trace().contains(null),
                     "it needs a kind, a configuration and a list of entries named trace");

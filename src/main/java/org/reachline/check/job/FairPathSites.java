@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -108,15 +108,17 @@ final class FairPathSites {
     static List<PropertyResult> joined(List<PropertyResult> results, Model model, boolean allDecided) {
         List<PropertyResult> joined = new ArrayList<>(results);
         if (joined.removeIf(result -> result.name().equals(NAME))) {
-            Map<String, PropertyResult> failing = new HashMap<>();
+            Map<Optional<String>, PropertyResult> failing = new HashMap<>();
             results.stream()
                     .filter(result -> result.name().equals(NAME) && !result.holds())
-                    .forEach(failure -> failing.putIfAbsent(Objects.requireNonNull(failure.configuration()), failure));
+                    .forEach(failure -> failing.putIfAbsent(Optional.ofNullable(failure.configuration()), failure));
             if (allDecided || !failing.isEmpty()) {
                 joined.addFirst(PropertyResult.of(
                         NAME,
-                        model.configurations().stream()
-                                .flatMap(net -> Stream.ofNullable(failing.get(net.name())))
+                        Stream.concat(
+                                        model.configurations().stream().map(net -> Optional.of(net.name())),
+                                        Stream.of(Optional.<String>empty()))
+                                .flatMap(site -> Stream.ofNullable(failing.get(site)))
                                 .toList()));
             }
         }

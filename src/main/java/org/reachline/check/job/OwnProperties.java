@@ -129,13 +129,19 @@ final class OwnProperties {
                 null,
                 property.name(),
                 property.claim().scope().isLocal() ? property.configuration() : null,
-                end == null && property.configuration() != null
-                        ? property.configuration()
-                        : model.configurations()
-                                .get(end == null ? model.initial() : end.configuration())
-                                .name(),
+                end == null
+                        ? onlyPossibleEnd(property)
+                        : model.configurations().get(end.configuration()).name(),
                 given ? named.entries() : List.of(),
                 given && trace.loop() != Verdict.Trace.NO_LOOP ? trace.loop() : null,
                 given ? null : TraceRoom.LEFT_OUT);
+    }
+
+    /** Returns where a trace that is not known must end, or null. That of a local property may leave its configuration. */
+    private @Nullable String onlyPossibleEnd(Property property) {
+        if (model.configurations().size() == 1) {
+            return model.configurations().getFirst().name();
+        }
+        return property.name().equals(Allowance.FAIR_PATH_EXISTS.word()) ? property.configuration() : null;
     }
 }

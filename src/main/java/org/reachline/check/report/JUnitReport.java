@@ -127,7 +127,11 @@ public final class JUnitReport {
                         complete.warnings().stream().map(Warning::toString).toList());
             case Result.Stopped stopped -> {
                 Counterexample found = stopped.counterexample();
-                Case only = Case.failure(found.configuration(), Endings.title(found), List.of(found), playback);
+                Case only = Case.failure(
+                        Objects.requireNonNullElse(found.configuration(), WHOLE_MODEL),
+                        Endings.title(found),
+                        List.of(found),
+                        playback);
                 yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
             }
             case Result.Pending pending ->
@@ -200,7 +204,9 @@ public final class JUnitReport {
     private static Suite withoutVerdict(Result result, String cause, Supplier<Playback> playback) {
         List<Case> cases = new ArrayList<>();
         cases.add(new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause));
-        Multimaps.asMap(Multimaps.index(Findings.counterexamples(result), Counterexample::configuration))
+        Multimaps.asMap(Multimaps.index(
+                        Findings.counterexamples(result),
+                        found -> Objects.requireNonNullElse(found.configuration(), WHOLE_MODEL)))
                 .forEach((name, found) ->
                         cases.add(Case.failure(name, Endings.title(found.getFirst()), found, playback)));
         return new Suite(result.model(), 0, cases, List.of());

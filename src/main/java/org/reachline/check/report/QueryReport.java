@@ -105,10 +105,8 @@ public record QueryReport(
         Wording.someLines(undecided).forEach(line -> lines.add("  " + line));
         if (witness != null) {
             lines.add("");
-            lines.add("  "
-                    + CounterexampleText.heading(
-                            (states == null ? "It fails in " : "One in ") + witness.configuration(), witness)
-                    + ":");
+            String where = witness.configuration() == null ? "" : " in " + witness.configuration();
+            lines.add("  " + CounterexampleText.heading((states == null ? "It fails" : "One") + where, witness) + ":");
             CounterexampleText.lines(Suppliers.memoize(() -> new Playback(checked.get())), witness)
                     .forEach(line -> lines.add("    " + line));
         }

@@ -1,6 +1,7 @@
 package org.reachline.check.report;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ public final class Timeline {
             throws IOException {
         String configuration = counterexample.trace().stream().anyMatch(entry -> entry.fire() == null)
                 ? ""
-                : counterexample.configuration();
+                : Strings.nullToEmpty(counterexample.configuration());
         begin(counterexample, json);
         json.writeObject(new Moment(0, configuration, Step.action(null), false, Map.of()));
         long time = 0;

@@ -28,6 +28,7 @@ final class CrowdedPathsTest {
             initial A
             switch toB : A -> B when o.made >= 80  switch toC : A -> C when not o.todo
             """;
+    private static final String TOO_FAR = LINE.replace("Order(90)", "Order(150)");
     private static final String INVARIANT = "invariant some : o.todo";
 
     @ParameterizedTest
@@ -69,14 +70,21 @@ final class CrowdedPathsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a verdict knows its configuration only from its trace",
-            failsWith = "expected: \"C\" but was: \"A\"")
-    void aQueryNamesTheRightConfigurationWithoutItsTrace() {
-        String tooFar = LINE.formatted("").replace("Order(90)", "Order(150)");
+    void aQueryWithoutItsTraceNamesNoConfiguration() {
+        Counterexample witness = witnessOf(Models.sources(TOO_FAR.formatted("")).withQuery("in C"));
 
-        assertThat(witnessOf(Models.sources(tooFar).withQuery("in C")).configuration())
-                .isEqualTo("C");
+        assertThat(witness.traceLeftOut()).isNotNull();
+        assertThat(witness.configuration()).isNull();
+    }
+
+    @Test
+    void norDoesAProperty() {
+        Counterexample whole = witnessOf(Models.sources(TOO_FAR.formatted("") + "property never : AG not in C"));
+        Counterexample local = witnessOf(Models.sources(TOO_FAR.formatted("property some : AG o.todo")));
+
+        assertThat(whole.configuration()).isNull();
+        assertThat(local.configuration()).isNull();
+        assertThat(local.site()).isEqualTo("C");
     }
 
     private static Counterexample witnessOf(Sources sources) {

@@ -247,6 +247,10 @@
         <configuration>
           <!-- The limits on inlining are the launcher's. Many of these JVMs run at once, so each has few threads to collect and compile. -->
           <argLine>-Xms96m -Xmx4g -XX:InlineSmallCode=500 -XX:FreqInlineSize=100 -XX:ParallelGCThreads=3 -XX:CICompilerCount=3 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
+          <environmentVariables>
+            <!-- Keeps the notes of the tests' catalog members apart from those of real ones. -->
+            <RUNTIME_DIRECTORY>/dev/shm/reachline-tests-${user.name}</RUNTIME_DIRECTORY>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

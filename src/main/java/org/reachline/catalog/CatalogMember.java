@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.DiskProbe;
+import org.reachline.catalog.disk.MemoryFolder;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.Group;
@@ -44,14 +46,20 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     private final LeftoverCopies leftovers;
     private @Nullable BatchingLead lead;
 
-    private CatalogMember(Transport transport, CatalogFolder folder, Listing listing, MemberTuning tuning)
+    private CatalogMember(
+            Transport transport,
+            CatalogFolder folder,
+            Listing listing,
+            MemberTuning tuning,
+            Optional<MemoryFolder> memory)
             throws IOException {
         folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
         seat = new Seat(listing);
-        copies = new LocalCopyManager(transport.self(), folder, seat);
-        runner = new ReplicaRunner(transport, copies, tuning);
-        supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, this::lead, tuning);
+        Notebook notebook = new Notebook(memory, listing.certificate(), transport.self());
+        copies = new LocalCopyManager(transport.self(), folder, seat, notebook);
+        runner = new ReplicaRunner(transport, copies, notebook, tuning);
+        supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, notebook, this::lead, tuning);
         CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
         handler = new CatalogRequestHandler(
                 transport, seat, supervisor, runner, copies, reader, new DiskProbe(folder.folder()), this::lead);
@@ -74,13 +82,14 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     /** Serves {@link Topic#CATALOG}, and returns at once. */
     public static CatalogMember start(Transport transport, Path folder, Listing listing) throws IOException {
-        return start(transport, folder, listing, MemberTuning.DEFAULT);
+        return start(transport, folder, listing, MemberTuning.DEFAULT, MemoryFolder.ofThisMachine());
     }
 
-    static CatalogMember start(Transport transport, Path folder, Listing listing, MemberTuning tuning)
+    public static CatalogMember start(
+            Transport transport, Path folder, Listing listing, MemberTuning tuning, Optional<MemoryFolder> memory)
             throws IOException {
         CatalogMember member = new CatalogMember(
-                transport, new CatalogFolder(folder.toAbsolutePath().normalize()), listing, tuning);
+                transport, new CatalogFolder(folder.toAbsolutePath().normalize()), listing, tuning, memory);
         if (!member.startedWithCopy
                 && listing.members().stream()
                         .anyMatch(peer -> peer.name().equals(transport.self().name()))) {

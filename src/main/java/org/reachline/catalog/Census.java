@@ -64,8 +64,12 @@ record Census(Map<Peer, MemberStanding> answers) {
 
     /** Returns the runs whose groups have enough running members for an election. */
     Stream<RunStanding> electable() {
-        return runs().filter(run ->
-                run.members().hasMajority(member -> has(member, standing -> standing.runsIn(run.group()))));
+        return runs().filter(this::hasMajorityBeside);
+    }
+
+    /** Tells whether most of a run's members run in its group. */
+    boolean hasMajorityBeside(RunStanding run) {
+        return run.members().hasMajority(member -> has(member, standing -> standing.runsIn(run.group())));
     }
 
     /** Returns the nodes that the runs know as members, or are adding. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.PagedTable;
@@ -50,6 +51,7 @@ final class LocalCopyManager {
     private final Peer self;
     private final CatalogFolder folder;
     private final Seat seat;
+    private final Notebook notebook;
     private volatile Shelves shelves = new Shelves(List.of(), List.of());
 
     /** Whether the current copy was to be set aside, and the disk did not allow that. It is a leftover where it lies. */
@@ -59,11 +61,13 @@ final class LocalCopyManager {
     private volatile boolean moved;
 
     private volatile boolean inspecting;
+    private boolean hasWarnedOfOlderDisk;
 
-    LocalCopyManager(Peer self, CatalogFolder folder, Seat seat) {
+    LocalCopyManager(Peer self, CatalogFolder folder, Seat seat, Notebook notebook) {
         this.self = self;
         this.folder = folder;
         this.seat = seat;
+        this.notebook = notebook;
     }
 
     /** Finds the copies, and the list of members. One that may be another cluster's counts only beside a copy. */
@@ -75,6 +79,12 @@ final class LocalCopyManager {
                                 .anyMatch(held -> stored.owns(held.label().roster())))
                 .ifPresent(seat::restore);
         shelves.current().forEach(held -> seat.restore(held.label().roster()));
+        if (folder.marks().nameAny()) {
+            notebook.load();
+        } else {
+            // Whoever puts a backup into an emptied data folder has accepted the loss.
+            notebook.erase();
+        }
     }
 
     /** Also notices copies that an operator has deleted, or has put among those that are set aside. */
@@ -183,7 +193,25 @@ final class LocalCopyManager {
         } finally {
             inspecting = false;
         }
+        lostCopy(found).ifPresent(found::add);
         return found;
+    }
+
+    /** Stands for the writes that this member has noted, if its disk has gone back. They count like those of a damaged copy. */
+    private Optional<Holding> lostCopy(List<Holding> found) {
+        Optional<Holding> lost = notebook.last()
+                .map(note -> CopySummary.unusable(
+                        note.committed().group(), note.committed().position()))
+                .filter(noted -> holdsCopy()
+                        && !found.isEmpty()
+                        && found.stream().allMatch(held -> noted.knewMoreThan(held.copy())))
+                .map(noted -> new Holding(noted, seat.roster().orElse(null), false));
+        if (lost.isPresent() && !hasWarnedOfOlderDisk) {
+            hasWarnedOfOlderDisk = true;
+            LOG.warn(
+                    "This member's disk is older than its last run, or damaged: it lacks writes that were acknowledged. Unless another member has them, put the later disk back, or accept the loss with 'catalog recover'");
+        }
+        return lost;
     }
 
     /** Reads the copy that has a digest. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.leftover.PagedTable;
@@ -29,6 +30,7 @@ final class ReplicaRunner {
 
     private final Transport transport;
     private final LocalCopyManager copies;
+    private final Notebook notebook;
     private final MemberTuning tuning;
     private final Stopwatch sinceReadsFail = Stopwatch.createUnstarted();
     private volatile @Nullable Replica replica;
@@ -39,9 +41,10 @@ final class ReplicaRunner {
     private volatile long changingSinceNanos;
     private volatile CatalogRequest.@Nullable Start founding;
 
-    ReplicaRunner(Transport transport, LocalCopyManager copies, MemberTuning tuning) {
+    ReplicaRunner(Transport transport, LocalCopyManager copies, Notebook notebook, MemberTuning tuning) {
         this.transport = transport;
         this.copies = copies;
+        this.notebook = notebook;
         this.tuning = tuning;
     }
 
@@ -91,7 +94,7 @@ final class ReplicaRunner {
                 () -> copies.seed(start, loan));
     }
 
-    /** Runs under a confirmed leader. A copy that is of another group or damaged is set aside, and the leader sends one. */
+    /** Runs in a group that exists. A copy that is of another group or damaged is set aside, and the leader sends one. */
     void rejoin(Admission admission) throws IOException {
         boolean resumes = copies.currentOf(admission.group()).isPresent();
         try {
@@ -159,7 +162,7 @@ final class ReplicaRunner {
     private Replica run(Copy copy, Admission admission) throws IOException {
         copies.doubtCurrent();
         try {
-            return new Replica(transport, copy, admission, tuning);
+            return new Replica(transport, copy, admission, notebook, tuning);
         } finally {
             copies.doubtCurrent();
         }

@@ -16,9 +16,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Survey;
@@ -41,8 +43,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node in the catalog's group for as long as it is a member, on a thread of its own. It rejoins a confirmed
- * leader if there is one, and otherwise leaves it to the {@link Founder}. A node that is no member only stores the list
- * of members, and starts no Ratis.
+ * leader if there is one, or else goes on by {@link Resumption}, and otherwise leaves it to the {@link Founder}. A node
+ * that is no member only stores the list of members, and starts no Ratis.
  */
 final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
@@ -63,6 +65,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final ReplicaRunner runner;
     private final Supplier<Optional<Catalog.Lead>> lead;
     private final CensusPoller poller;
+    private final Resumption resumption;
     private final Founder founder;
     private final OlderDiskWatch witness;
     private final long process = new SecureRandom().nextLong();
@@ -82,6 +85,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             Seat seat,
             LocalCopyManager copies,
             ReplicaRunner runner,
+            Notebook notebook,
             Supplier<Optional<Catalog.Lead>> lead,
             MemberTuning tuning) {
         this.transport = transport;
@@ -92,6 +96,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         this.lead = lead;
         poller = new CensusPoller(transport, seat);
         witness = new OlderDiskWatch(transport, folder);
+        resumption = new Resumption(seat, copies, runner, notebook);
         founder = new Founder(transport, tuning, this::stopEndedRun);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
@@ -182,6 +187,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         Roster roster = own.roster();
         if (roster != null) {
             follow(census, own, roster);
+            if (poller.hasTriedAll() && resumption.resumeIfDue(census, own)) {
+                return;
+            }
             if (part != CensusPoller.Part.UNSETTLED || census.electable().anyMatch(RunStanding::leads)) {
                 founder.rest();
             } else if (poller.hasTriedAll()) {
@@ -191,6 +199,10 @@ final class ReplicaSupervisor implements AutoCloseable {
         }
         Optional<Replica> replica = runner.replica();
         if (replica.isPresent()) {
+            census.standings()
+                    .filter(node -> !node.isOfSameNodeAs(own))
+                    .flatMap(node -> Stream.ofNullable(node.run()))
+                    .forEach(run -> replica.get().noteTicket(run.ticket()));
             maintain(replica.get());
         }
         tidyFolder();
@@ -247,7 +259,10 @@ final class ReplicaSupervisor implements AutoCloseable {
                 copies.setAside("the members are now " + roster.group().names());
             }
         } else if (own.run() == null) {
-            rejoin(led, leader.roster());
+            // A survey that must fail would only void the tickets of this member's note.
+            if (!own.holdsCopy() || census.hasMajorityBeside(led)) {
+                rejoin(led, leader.roster());
+            }
         } else if (!own.runsIn(led.group()) && survey(led, new Guard(0)).isPresent()) {
             runner.stop();
         }

@@ -5,7 +5,7 @@
  *
  * <ol>
  *   <li>A group is never resumed from disks alone. A restarted member rejoins only through a confirmed leader ({@code
- *       ReplicaSupervisor} and {@code guard}).
+ *       ReplicaSupervisor} and {@code guard}), or by a note in memory that running members bear out ({@code Resumption}).
  *   <li>Without a leader, all members together found a new group ({@code Founder}). They also wait for any node that a
  *       member's connection file names and that the catalog has never had.
  *   <li>Every other copy of this catalog is merged into that, and only then deleted ({@code leftover}).

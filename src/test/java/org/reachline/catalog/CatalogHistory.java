@@ -87,6 +87,7 @@ final class CatalogHistory implements AutoCloseable {
     private final Path root;
     private final FaultyDisks disks;
     private final boolean promised;
+    private final boolean keepsMemory;
     private final Random random;
     private final List<String> names;
     private final MemoryNetwork network = new MemoryNetwork();
@@ -100,13 +101,19 @@ final class CatalogHistory implements AutoCloseable {
 
     /** The nodes' folders are disks in the root. Their names hold the seed, so that histories can run side by side. */
     CatalogHistory(Path root, FaultyDisks disks, long seed, boolean promised) throws IOException {
+        this(root, disks, seed, promised, false);
+    }
+
+    /** If the nodes keep their memory, each stop is that of a process, and else that of a machine. */
+    CatalogHistory(Path root, FaultyDisks disks, long seed, boolean promised, boolean keepsMemory) throws IOException {
+        this.keepsMemory = keepsMemory;
         this.root = root;
         this.disks = disks;
         this.promised = promised;
         random = new Random(new SplittableRandom(seed).nextLong());
         weather = new DelayingTransport.Weather(seed);
         names = Stream.of("a", "b", "c", "d", "e")
-                .map(name -> name + (promised ? "p" : "") + seed)
+                .map(name -> name + (promised ? "p" : "") + (keepsMemory ? "m" : "") + seed)
                 .toList();
         newestFile = names.stream()
                 .limit(promised || random.nextInt(4) > 0 ? 3 : 1)
@@ -389,7 +396,11 @@ final class CatalogHistory implements AutoCloseable {
                 running.put(
                         name,
                         new JobTakingNode(
-                                transport, root.resolve(name), new Listing(certificate, fileOf(name)), clients));
+                                transport,
+                                root.resolve(name),
+                                new Listing(certificate, fileOf(name)),
+                                TestGroup.memoryOf(root, name).filter(_ -> keepsMemory),
+                                clients));
             }
         }
     }

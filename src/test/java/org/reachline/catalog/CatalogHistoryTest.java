@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -47,10 +49,15 @@ class CatalogHistoryTest {
         return LongStream.range(FIRST_SEED, FIRST_SEED + COUNT);
     }
 
+    static Stream<Arguments> seedsWithAndWithoutMemory() {
+        return seeds().boxed().flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
+    }
+
     @ParameterizedTest
-    @MethodSource("seeds")
-    void underThePromisedFaultsNothingIsEverDeniedOrChangedAndNoOperatorIsNeeded(long seed) throws IOException {
-        try (CatalogHistory history = new CatalogHistory(root, disks, seed, true)) {
+    @MethodSource("seedsWithAndWithoutMemory")
+    void underThePromisedFaultsNothingIsEverDeniedOrChangedAndNoOperatorIsNeeded(long seed, boolean keepsMemory)
+            throws IOException {
+        try (CatalogHistory history = new CatalogHistory(root, disks, seed, true, keepsMemory)) {
             history.run(STEPS);
 
             assertThat(history.settles())
@@ -64,9 +71,10 @@ class CatalogHistoryTest {
     }
 
     @ParameterizedTest
-    @MethodSource("seeds")
-    void underAnyFaultsOneCatalogInTheEndServesAllOfWhichACopySurvives(long seed) throws IOException {
-        try (CatalogHistory history = new CatalogHistory(root, disks, seed, false)) {
+    @MethodSource("seedsWithAndWithoutMemory")
+    void underAnyFaultsOneCatalogInTheEndServesAllOfWhichACopySurvives(long seed, boolean keepsMemory)
+            throws IOException {
+        try (CatalogHistory history = new CatalogHistory(root, disks, seed, false, keepsMemory)) {
             history.run(STEPS);
             if (!history.settles()) {
                 history.callTheOperator();

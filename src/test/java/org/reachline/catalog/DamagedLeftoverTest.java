@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.leftover.LocalPagedTable;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.Group;
@@ -177,7 +179,8 @@ class DamagedLeftoverTest {
         Listing listing = TestGroup.listing(List.of(peer("a")));
         Seat seat = new Seat(listing);
         seat.learn(Roster.first(new Group(listing.members())).knownBy(Set.of(listing.certificate())));
-        LocalCopyManager copies = new LocalCopyManager(peer("a"), new CatalogFolder(root), seat);
+        LocalCopyManager copies = new LocalCopyManager(
+                peer("a"), new CatalogFolder(root), seat, new Notebook(Optional.empty(), "", peer("a")));
         copies.load();
         return new LocalLeftovers(copies, seat, Duration.ZERO);
     }

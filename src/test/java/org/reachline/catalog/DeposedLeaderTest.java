@@ -29,6 +29,7 @@ class DeposedLeaderTest {
 
             byte[] reply = new CatalogRequest.Raft(
                             MemoryNetwork.peer("deposed"),
+                            0,
                             before.group(),
                             CatalogRequest.Raft.Kind.SNAPSHOT,
                             0,

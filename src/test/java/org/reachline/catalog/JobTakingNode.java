@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.check.Status;
@@ -65,11 +66,12 @@ final class JobTakingNode implements ClusterEnvironment, AutoCloseable {
     private volatile Serving serving;
     private CompletableFuture<?> lastJob = CompletableFuture.completedFuture(null);
 
-    JobTakingNode(Transport transport, Path folder, Listing listing, Clients clients) throws IOException {
+    JobTakingNode(Transport transport, Path folder, Listing listing, Optional<MemoryFolder> memory, Clients clients)
+            throws IOException {
         this.clients = clients;
         this.transport = transport;
         self = transport.self();
-        member = CatalogMember.start(transport, folder, listing, TestGroup.QUICK);
+        member = CatalogMember.start(transport, folder, listing, TestGroup.QUICK, memory);
         leftovers = LeftoverExchange.start(
                 transport,
                 member.leftovers(),

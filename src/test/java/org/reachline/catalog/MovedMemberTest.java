@@ -10,6 +10,7 @@ import com.google.common.reflect.Reflection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,8 @@ class MovedMemberTest {
 
             Path oldDisk = group.folder("a-backup");
             Transport link = diverting(oldSite.join(old), moved, group.network.join("bridge"));
-            try (TestNode former = new TestNode(link, oldDisk, listing(List.of(old)), TestGroup.QUICK)) {
+            try (TestNode former =
+                    new TestNode(link, oldDisk, listing(List.of(old)), TestGroup.QUICK, Optional.empty())) {
                 awaitTrue(() -> !former.member.isMember());
                 assertThat(former.member.lead()).isEmpty();
                 assertThat(group.get("job")).isEqualTo("kept");

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +89,8 @@ class ReleasedCatalogsTest {
                 new MemoryNetwork().join(group.members().getFirst()),
                 folder,
                 TestGroup.listing(group.members()),
-                HASTY);
+                HASTY,
+                Optional.empty());
     }
 
     /** A cut may fall between the old copy's move and the new one's. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +59,9 @@ class ReleasedSetAsideTest {
         try (MemoryNetwork network = new MemoryNetwork()) {
             for (Peer node : listing("old-cluster.json").members()) {
                 Listing file = node.equals(member) ? newFile : listing(fileOfFormerMembers);
-                nodes.put(node, new JobTakingNode(network.join(node), folderOf(node.name()), file, clients));
+                nodes.put(
+                        node,
+                        new JobTakingNode(network.join(node), folderOf(node.name()), file, Optional.empty(), clients));
             }
             Catalog.Lead lead = TestGroup.await(nodes.get(member)::confirmedLead);
             TestGroup.awaitTrue(() -> NAMES.stream().noneMatch(this::hasCopySetAside));

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
@@ -143,7 +144,9 @@ class RepeatedChangeTest {
             try (CatalogMember _ = CatalogMember.start(
                     slowlyServing(group.network.join("spare"), eachPart),
                     group.folder("spare"),
-                    TestGroup.listing(group.peers()))) {
+                    TestGroup.listing(group.peers()),
+                    MemberTuning.DEFAULT,
+                    Optional.empty())) {
                 var _ = new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("spare"))))
                         .send(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(5));
                 await(() -> group.run("a").filter(leader -> leader.joining() != null));

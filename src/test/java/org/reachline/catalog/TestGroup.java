@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
@@ -51,6 +52,7 @@ final class TestGroup implements AutoCloseable {
     private final Transport observer = network.join("observer");
     private final Path root;
     private final MemberTuning tuning;
+    private final boolean keepsMemory;
     private final Map<String, TestNode> running = new ConcurrentHashMap<>();
 
     /** Forms a group of members named a, b, c and so on, and starts them. */
@@ -59,6 +61,11 @@ final class TestGroup implements AutoCloseable {
     }
 
     TestGroup(Path root, int size, MemberTuning tuning) throws IOException {
+        this(root, size, tuning, false);
+    }
+
+    private TestGroup(Path root, int size, MemberTuning tuning, boolean keepsMemory) throws IOException {
+        this.keepsMemory = keepsMemory;
         this.root = root;
         this.tuning = tuning;
 
@@ -69,6 +76,11 @@ final class TestGroup implements AutoCloseable {
             CatalogMember.form(folder(name), listing(peers()));
         }
         start(names);
+    }
+
+    /** Forms a group in which a stop ends only the process. In any other, it is that of the machine. */
+    static TestGroup keepingMemory(Path root, int size) throws IOException {
+        return new TestGroup(root, size, QUICK, true);
     }
 
     static <T> T await(Supplier<Optional<T>> condition) {
@@ -106,6 +118,14 @@ final class TestGroup implements AutoCloseable {
 
     Path folder(String name) {
         return root.resolve(name);
+    }
+
+    Path memory(String name) {
+        return memoryOf(root, name).orElseThrow().folder();
+    }
+
+    static Optional<MemoryFolder> memoryOf(Path root, String name) {
+        return Optional.of(new MemoryFolder(root.resolve("memory").resolve(name)));
     }
 
     CatalogMember member(String name) {
@@ -156,7 +176,14 @@ final class TestGroup implements AutoCloseable {
 
     void start(Transport transport, Listing listing) throws IOException {
         String name = transport.self().name();
-        running.put(name, new TestNode(transport, folder(name), listing, tuning));
+        running.put(
+                name,
+                new TestNode(
+                        transport,
+                        folder(name),
+                        listing,
+                        tuning,
+                        memoryOf(root, name).filter(_ -> keepsMemory)));
     }
 
     void start(List<String> members) throws IOException {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.leftover.LeftoverMerger;
 import org.reachline.catalog.leftover.PagedTable;
@@ -32,8 +33,9 @@ final class TestNode implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile Catalog.@Nullable Lead serving;
 
-    TestNode(Transport transport, Path folder, Listing listing, MemberTuning tuning) throws IOException {
-        member = CatalogMember.start(transport, folder, listing, tuning);
+    TestNode(Transport transport, Path folder, Listing listing, MemberTuning tuning, Optional<MemoryFolder> memory)
+            throws IOException {
+        member = CatalogMember.start(transport, folder, listing, tuning, memory);
         exchange = LeftoverExchange.start(transport, member.leftovers(), () -> false);
         Thread.ofPlatform().daemon().name("test-leader").start(this::collectInEachLead);
     }

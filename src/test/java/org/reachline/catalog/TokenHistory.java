@@ -56,6 +56,7 @@ final class TokenHistory implements AutoCloseable {
     final JobTakingNode.Clients clients = new JobTakingNode.Clients();
 
     private final Path root;
+    private final boolean keepsMemory;
     private final Random random;
     private final MemoryNetwork network = new MemoryNetwork();
     private final Transport operator = network.join("operator");
@@ -63,7 +64,8 @@ final class TokenHistory implements AutoCloseable {
     private final ListMultimap<String, String> tokensByOwner = ArrayListMultimap.create();
     private final List<Path> images = new ArrayList<>();
 
-    TokenHistory(Path root, long seed) throws IOException {
+    TokenHistory(Path root, long seed, boolean keepsMemory) throws IOException {
+        this.keepsMemory = keepsMemory;
         this.root = root;
         random = new Random(new SplittableRandom(seed).nextLong());
         for (String name : MEMBERS) {
@@ -141,6 +143,10 @@ final class TokenHistory implements AutoCloseable {
             Files.write(register.getKey(), register.getValue());
         }
         start(MEMBERS);
+    }
+
+    void acceptTheLoss() throws IOException, InterruptedException {
+        var _ = new CatalogAdmin(operator, FILE).recover(List.of(), false);
     }
 
     Set<String> admitted() {
@@ -239,7 +245,12 @@ final class TokenHistory implements AutoCloseable {
             if (!running.containsKey(name)) {
                 running.put(
                         name,
-                        new JobTakingNode(network.join(name), root.resolve(name), TestGroup.listing(FILE), clients));
+                        new JobTakingNode(
+                                network.join(name),
+                                root.resolve(name),
+                                TestGroup.listing(FILE),
+                                TestGroup.memoryOf(root, name).filter(_ -> keepsMemory),
+                                clients));
             }
         }
     }

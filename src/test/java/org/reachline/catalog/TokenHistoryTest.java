@@ -22,7 +22,7 @@ class TokenHistoryTest {
     @MethodSource("seeds")
     void noRevokedTokenReturnsAndNoOtherEndsWhileTheCatalogHasLostNothing(long seed, @TempDir Path root)
             throws Exception {
-        try (TokenHistory history = new TokenHistory(root, seed)) {
+        try (TokenHistory history = new TokenHistory(root, seed, false)) {
             for (TokenHistory.Step step : history.plan()) {
                 history.take(step);
 
@@ -37,8 +37,18 @@ class TokenHistoryTest {
 
     @Test
     void noRevokedTokenReturnsWithTheOriginalFoldersOfAllMembers(@TempDir Path root) throws Exception {
-        try (TokenHistory history = new TokenHistory(root, 1)) {
+        try (TokenHistory history = new TokenHistory(root, 1, false)) {
             history.rollBackAll(false);
+
+            assertThat(history.admitted()).isEmpty();
+        }
+    }
+
+    @Test
+    void noRevokedTokenReturnsWithSnapshotsOfAllDisksOnMachinesThatStayedUp(@TempDir Path root) throws Exception {
+        try (TokenHistory history = new TokenHistory(root, 1, true)) {
+            history.rollBackAll(true);
+            history.acceptTheLoss();
 
             assertThat(history.admitted()).isEmpty();
         }
@@ -49,7 +59,7 @@ class TokenHistoryTest {
             because = "nothing on such disks has heard of the revocation, or shows their age",
             failsWith = "Expecting empty but was: [\"ada0\"]")
     void noRevokedTokenReturnsWithSnapshotsOfAllDisks(@TempDir Path root) throws Exception {
-        try (TokenHistory history = new TokenHistory(root, 1)) {
+        try (TokenHistory history = new TokenHistory(root, 1, false)) {
             history.rollBackAll(true);
 
             assertThat(history.admitted()).isEmpty();

@@ -25,15 +25,36 @@ class TortureTest {
     private static final long SEED = Long.getLong("reachline.torture.seed", 1);
     private static final int FAULTS_PER_ROUND = 6;
 
+    private interface Fault {
+        void inject(TestGroup group, List<String> badDisks, Runnable write, SplittableRandom random) throws IOException;
+    }
+
     @TempDir
     Path root;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void noAcknowledgedWriteIsLost(int size) throws IOException {
+        torture(new TestGroup(root, size), TortureTest::inject);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void norIsOneIfMembersGoOnFromTheirNotes(int size) throws IOException {
+        torture(TestGroup.keepingMemory(root, size), (group, badDisks, write, random) -> {
+            if (random.nextBoolean()) {
+                inject(group, badDisks, write, random);
+            } else {
+                restartOneOfABareMajority(group, write, random);
+            }
+        });
+    }
+
+    private static void torture(TestGroup group, Fault faults) throws IOException {
+        int size = group.names.size();
         SplittableRandom random = new SplittableRandom(SEED * 10 + size);
         History history = new History(random.split());
-        try (TestGroup group = new TestGroup(root, size)) {
+        try (group) {
             group.awaitAllCaughtUp();
             for (int round = 0; round < ROUNDS; round++) {
                 List<String> shuffled = new ArrayList<>(group.names);
@@ -41,7 +62,7 @@ class TortureTest {
                 List<String> badDisks = shuffled.subList(0, size / 2);
                 for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
                     writeForAWhile(group, history, random);
-                    inject(group, badDisks, () -> writeForAWhile(group, history, random), random);
+                    faults.inject(group, badDisks, () -> writeForAWhile(group, history, random), random);
                 }
                 writeForAWhile(group, history, random);
                 group.network.heal();
@@ -92,6 +113,20 @@ class TortureTest {
             case 8, 9 -> loseTheLastSoundHolder(group, badDisks, write);
             default -> tamper(group, pick(badDisks, random), random.split());
         }
+    }
+
+    private static void restartOneOfABareMajority(TestGroup group, Runnable write, SplittableRandom random)
+            throws IOException {
+        group.network.heal();
+        startAll(group);
+        group.awaitAllCaughtUp();
+        List<String> shuffled = new ArrayList<>(group.names);
+        Collections.shuffle(shuffled, random);
+        shuffled.subList(0, shuffled.size() / 2).forEach(group.network::isolate);
+        write.run();
+        group.stop(shuffled.getLast());
+        group.start(shuffled.getLast());
+        write.run();
     }
 
     /** Lets writes reach only the bad disks and one sound one, then wipes the former and stops the latter. */

@@ -27,7 +27,9 @@ class UnavoidableLossTest {
     Path root;
 
     @Test
-    @KnownIssue(because = "all that could tell went back with the disk", failsWith = "the write since the backup")
+    @KnownIssue(
+            because = "its machine has restarted, and all else that could tell went back with the disk",
+            failsWith = "the write since the backup")
     void theOnlyMemberOnAnOlderDiskDeniesNothing() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.stop("a");
@@ -153,7 +155,7 @@ class UnavoidableLossTest {
     }
 
     @Test
-    @KnownIssue(because = "its disk may be an older one", failsWith = "counts again")
+    @KnownIssue(because = "its machine has restarted, and its disk may be an older one", failsWith = "counts again")
     void oneOfThreeMayRestartWhileAnotherIsDead() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.awaitAllCaughtUp();

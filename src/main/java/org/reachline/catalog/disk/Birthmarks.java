@@ -44,6 +44,11 @@ public record Birthmarks(Path register) {
         return !marks.isEmpty() || (own.contains(UNMARKED) && !wasCopiedWithItsDate(copy.labelFile()));
     }
 
+    /** Tells whether a member has run in this data folder. That is not so of one that was emptied for a restore. */
+    public boolean nameAny() throws IOException {
+        return read().stream().anyMatch(mark -> !mark.equals(UNMARKED));
+    }
+
     /** Marks a seed. The copy that it was made from still counts, since the founding may break. */
     public void add(Copy seed) throws IOException {
         var _ = mark(seed);

@@ -15,8 +15,12 @@ final class DoubledFile {
     private DoubledFile() {}
 
     static void write(Path file, int version, byte[] body) throws IOException {
+        DurableFiles.write(file, contents(version, body));
+    }
+
+    static byte[] contents(int version, byte[] body) {
         byte[] half = half(version, body);
-        DurableFiles.write(file, Bytes.concat(half, half));
+        return Bytes.concat(half, half);
     }
 
     /** Returns nothing unless a half is intact and of this version. */

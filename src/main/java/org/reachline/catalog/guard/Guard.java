@@ -4,6 +4,8 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
 
@@ -13,7 +15,7 @@ import org.reachline.catalog.protocol.Position;
  *
  * <p>A vote that a member cast just before it restarted may still be counted in an election that no survey shows. To
  * end such elections, a member votes only for a candidate that got its current ticket before the election began, and it
- * draws a new ticket whenever it answers the survey of a new run.
+ * draws a new ticket whenever it answers the survey of a new run, or the members change.
  */
 public final class Guard {
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -23,6 +25,7 @@ public final class Guard {
     private final Map<String, Long> runsOfOthers = new HashMap<>();
     private long ticket = RANDOM.nextLong();
     private Floor floor = new Floor(0, Position.NONE);
+    private @Nullable Group members;
     private volatile boolean closed;
 
     public Guard(long group) {
@@ -67,6 +70,15 @@ public final class Guard {
     }
 
     public synchronized long ticket() {
+        return ticket;
+    }
+
+    /** Returns the ticket, which is a new one if the members are others than at the last call. */
+    public synchronized long ticketAmong(Group present) {
+        if (members != null && !members.isSameAs(present)) {
+            ticket = RANDOM.nextLong();
+        }
+        members = present;
         return ticket;
     }
 

@@ -44,7 +44,7 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     record ReadValues(long digest, List<String> keys) implements CatalogRequest<ValuePage> {}
 
     /** One of Ratis's own calls. A vote is asked for with the ticket that came with an earlier reply. */
-    record Raft(Peer caller, GroupId group, Kind kind, long ticket, byte[] message)
+    record Raft(Peer caller, long callersTicket, GroupId group, Kind kind, long ticket, byte[] message)
             implements CatalogRequest<Raft.Reply> {
         public enum Kind {
             VOTE,

@@ -79,7 +79,7 @@ public record CopySummary(
     }
 
     /** A seed is no write: other members have it, or the copy that it was made from. */
-    private boolean knewMoreThan(CopySummary other) {
+    public boolean knewMoreThan(CopySummary other) {
         int order = Long.compare(group.serial(), other.group.serial());
         return acknowledged.index() > Position.SEED_INDEX
                 && (order == 0 ? acknowledged.compareTo(other.last) > 0 : order > 0);

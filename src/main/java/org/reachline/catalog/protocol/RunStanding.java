@@ -11,6 +11,7 @@ import org.reachline.platform.transport.Peer;
  * @param joining the node that this member, as the leader, is adding
  * @param last the end of its log
  * @param caughtUp whether it has had a leader, and holds all that it may have held before it started
+ * @param ticket is drawn anew with each run, each survey that it answers, and each change of members
  */
 public record RunStanding(
         GroupId group,
@@ -19,7 +20,8 @@ public record RunStanding(
         long term,
         Position last,
         boolean leads,
-        boolean caughtUp) {
+        boolean caughtUp,
+        long ticket) {
     /** Puts a later group, and then a later term, last. */
     public static final Comparator<RunStanding> BY_AGE =
             Comparator.comparingLong((RunStanding run) -> run.group().serial()).thenComparingLong(RunStanding::term);

@@ -6,9 +6,10 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 
 /**
- * What allows a member one run. It comes from a founding, or from a confirmed leader, and never from a disk.
+ * What allows a member one run. It comes from a founding, a confirmed leader or a note that others bear out, and
+ * never from a disk.
  *
- * @param members as the founder or that leader had them, and this one
+ * @param members as the founder, that leader or the note had them, and this one
  * @param guard has its floor
  */
 public record Admission(CopyLabel label, Group members, Guard guard) {

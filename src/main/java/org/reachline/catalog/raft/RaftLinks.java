@@ -157,10 +157,8 @@ final class RaftLinks implements RaftServerRpc {
 
     private byte[] call(RaftRpcRequestProto header, CatalogRequest.Raft.Kind kind, long ticket, MessageLite message)
             throws IOException {
-        // Ratis may outlive its run, and the next run has the disk.
-        if (replica.hasFailed()) {
-            throw new IOException("this member has stopped");
-        }
+        // This also throws if Ratis has outlived its run, since the next run has the disk.
+        replica.noteOwnWord();
         String name = header.getReplyId().toStringUtf8();
 
         replica.requireLiveDisk();
@@ -171,7 +169,7 @@ final class RaftLinks implements RaftServerRpc {
             setbacks.requireFew();
         }
         CompletableFuture<byte[]> reply = new CatalogRequest.Raft(
-                        transport.self(), own.group(), kind, ticket, message.toByteArray())
+                        transport.self(), own.ticket(), own.group(), kind, ticket, message.toByteArray())
                 .send(transport, peer, TIMEOUT)
                 .whenComplete((_, failure) -> {
                     answers.put(name, failure == null);
@@ -186,6 +184,7 @@ final class RaftLinks implements RaftServerRpc {
                 })
                 .thenApply(answer -> {
                     tickets.note(name, answer.ticket());
+                    replica.noteTicket(answer.ticket());
                     freeBytes.put(name, answer.freeBytes());
                     return answer.message();
                 });

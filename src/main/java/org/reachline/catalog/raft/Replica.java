@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
@@ -27,6 +28,7 @@ import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.DiskProbe;
+import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -35,6 +37,7 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.RunNote;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -57,6 +60,7 @@ public final class Replica implements AutoCloseable {
     private final GroupId group;
     private final MemberTuning tuning;
     private final Guard guard;
+    private final Notebook.Page notes;
     private final Membership membership;
     private final TableMachine machine;
     private final RaftServer.Division division;
@@ -75,12 +79,15 @@ public final class Replica implements AutoCloseable {
     private volatile boolean caughtUp;
 
     /** Starts from a copy of the group that admits it. Throws {@link DamageException} if that copy is damaged. */
-    public Replica(Transport transport, Copy copy, Admission admission, MemberTuning tuning) throws IOException {
+    public Replica(Transport transport, Copy copy, Admission admission, Notebook notebook, MemberTuning tuning)
+            throws IOException {
         this.copy = copy;
         this.tuning = tuning;
         self = transport.self();
         group = admission.group();
         guard = admission.guard();
+        notes = notebook.begin(
+                group, admission.members(), guard.floor().term(), guard.floor().log());
         machine = new TableMachine(copy, admission, this::fail);
         hangWatch = new HangWatch(tuning.diskPatience(), new DiskProbe(copy.folder())::start, System.nanoTime());
         links = new RaftLinks(transport, guard, this, machine);
@@ -236,7 +243,8 @@ public final class Replica implements AutoCloseable {
             checkState(call.group().equals(group), "this member runs in another group");
             requireRunning();
             byte[] reply = gate.answer(call);
-            requireRunning();
+            noteTicket(call.callersTicket());
+            noteWord(last());
             return new CatalogRequest.Raft.Reply(guard.ticket(), copy.freeBytes(), reply);
         }
     }
@@ -244,7 +252,7 @@ public final class Replica implements AutoCloseable {
     /** Blocks until {@link Changes} are durable on a majority and applied here. For one thread in each term. */
     public void write(long term, byte[] changes) throws IOException {
         client.write(term, changes);
-        requireRunning();
+        noteOwnWord();
     }
 
     /** Makes sure that this member no longer leads in a term. */
@@ -316,7 +324,25 @@ public final class Replica implements AutoCloseable {
         boolean leads = info.isLeader() && term == info.getCurrentTerm();
         // Read in this order, a node that is added meanwhile is in at least one of the two.
         Peer joiner = joining.get();
-        return new RunStanding(group, members(), joiner, term, last(), leads, hasCaughtUp());
+        Group members = members();
+        return new RunStanding(group, members, joiner, term, last(), leads, hasCaughtUp(), guard.ticketAmong(members));
+    }
+
+    /** Notes another member's ticket, by which that one can bear this run's note out. */
+    public void noteTicket(long ticket) {
+        note(note -> note.withTicket(ticket));
+    }
+
+    /** Must be called before a candidate or a leader tells anybody anything. A leader counts only what it has synced. */
+    void noteOwnWord() throws IOException {
+        requireRunning();
+        try {
+            RaftLog log = division.getRaftLog();
+            TermIndex synced = log.getTermIndex(log.getFlushIndex());
+            noteWord(synced == null ? last() : RaftTypes.position(synced.toProto()));
+        } catch (IllegalStateException logHasClosed) {
+            throw new IOException("this member has stopped", logHasClosed);
+        }
     }
 
     /** Throws while this member's disk hangs. */
@@ -331,19 +357,32 @@ public final class Replica implements AutoCloseable {
                 System.nanoTime());
     }
 
-    boolean hasFailed() {
-        return failure != null || guard.isClosed();
-    }
-
     void fail(String reason) {
         if (failure == null) {
             failure = reason;
         }
     }
 
+    /** In this order, a note that is read once the guard is closed holds all that the run has let out. */
+    private void noteWord(Position told) throws IOException {
+        note(note -> note.raisedTo(glance(), told, machine.watermark().position()));
+        requireRunning();
+    }
+
+    /** The lock lets no other thread pass between a failure and the end of the run. */
+    private void note(UnaryOperator<RunNote> change) {
+        synchronized (notes) {
+            try {
+                notes.update(change);
+            } catch (IOException e) {
+                fail("it cannot keep its note in memory: " + e);
+            }
+        }
+    }
+
     /** Is also called after a write, which may have waited for the disk since before a founding read the copy. */
     private void requireRunning() throws IOException {
-        if (hasFailed()) {
+        if (failure != null || guard.isClosed()) {
             throw new IOException("this member has stopped: " + failure().orElseThrow());
         }
     }

@@ -91,6 +91,6 @@ class SurveyTest {
 
     private static Map.Entry<String, RunStanding> standing(
             String name, GroupId group, long term, long index, boolean leads) {
-        return Map.entry(name, new RunStanding(group, FIVE, null, term, new Position(term, index), leads, true));
+        return Map.entry(name, new RunStanding(group, FIVE, null, term, new Position(term, index), leads, true, 0));
     }
 }

@@ -171,7 +171,8 @@ class LeaderWatchTest {
                             terms.getOrDefault(name, LAST.term()),
                             logEnds.getOrDefault(name, LAST),
                             false,
-                            true),
+                            true,
+                            0),
                     (_, _) -> candidates.add(name),
                     TIMEOUT,
                     clock);

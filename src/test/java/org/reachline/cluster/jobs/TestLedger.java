@@ -24,6 +24,7 @@ import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
@@ -56,7 +57,12 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
         this.limits = limits;
         this.folder = folder;
         this.self = self;
-        member = CatalogMember.start(network.join(self), folder, new Listing("certificate", List.of(self)));
+        member = CatalogMember.start(
+                network.join(self),
+                folder,
+                new Listing("certificate", List.of(self)),
+                MemberTuning.DEFAULT,
+                Optional.empty());
         while (member.lead().isEmpty()) {
             LockSupport.parkNanos(10_000_000);
         }

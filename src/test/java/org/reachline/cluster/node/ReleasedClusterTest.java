@@ -8,12 +8,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.ClusterFile;
@@ -57,7 +59,11 @@ class ReleasedClusterTest {
         try (MemoryNetwork network = new MemoryNetwork()) {
             Transport transport = network.join(MEMBER);
             try (CatalogMember catalog = CatalogMember.start(
-                            transport, folder.resolve("node/catalog"), new Listing("certificate", List.of(MEMBER)));
+                            transport,
+                            folder.resolve("node/catalog"),
+                            new Listing("certificate", List.of(MEMBER)),
+                            MemberTuning.DEFAULT,
+                            Optional.empty());
                     EventLoop loop = new EventLoop(transport)) {
                 while (catalog.lead().isEmpty()) {
                     Thread.sleep(50);

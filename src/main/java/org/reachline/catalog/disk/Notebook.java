@@ -1,0 +1,111 @@
+package org.reachline.catalog.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.RunNote;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a member's {@link RunNote} in its machine's memory. The stored note is up to date or absent, so a member can always
+ * do without one. Thread-safe, and never waits for a disk.
+ */
+public final class Notebook {
+    private static final Logger LOG = LoggerFactory.getLogger(Notebook.class);
+    private static final int VERSION = 1;
+
+    /** One run's access to the note. It changes nothing once the next run has begun. */
+    public interface Page {
+        /** If this throws, an outdated note is left, and the run must tell nobody anything more. */
+        void update(UnaryOperator<RunNote> change) throws IOException;
+    }
+
+    private final String name;
+    private @Nullable MemoryFolder memory;
+    private @Nullable RunNote note;
+    private @Nullable RunNote stored;
+    private long runs;
+
+    public Notebook(Optional<MemoryFolder> memory, String certificate, Peer member) {
+        this.memory = memory.orElse(null);
+        name = Hashing.sha256()
+                .hashString(String.join("\n", certificate, member.name(), member.host() + ":" + member.port()), UTF_8)
+                .toString();
+    }
+
+    /** Takes up the note of an earlier process. */
+    public synchronized void load() {
+        try {
+            if (memory != null) {
+                note = memory.read(name, VERSION)
+                        .map(body -> Cbor.read(body, RunNote.class))
+                        .orElse(null);
+                stored = note;
+            }
+        } catch (IOException e) {
+            LOG.warn("This node's note of its last run cannot be read: {}", e.toString());
+        }
+    }
+
+    public synchronized Optional<RunNote> last() {
+        return Optional.ofNullable(stored);
+    }
+
+    /** Notes the floor of a run that is about to start. */
+    public synchronized Page begin(GroupId group, Group members, long term, Position log) throws IOException {
+        long run = ++runs;
+        store(new RunNote(
+                group,
+                members,
+                term,
+                log,
+                last().map(RunNote::tickets).orElse(List.of()),
+                last().map(RunNote::committed)
+                        .filter(write -> write.group().serial() <= group.serial())
+                        .orElse(RunNote.Write.NONE)));
+        return change -> update(run, change);
+    }
+
+    /** Deletes the stored note. If that throws, this process keeps no more notes. */
+    public synchronized void erase() throws IOException {
+        stored = null;
+        try {
+            if (memory != null) {
+                memory.delete(name);
+            }
+        } catch (IOException e) {
+            memory = null;
+            throw e;
+        }
+    }
+
+    private synchronized void update(long run, UnaryOperator<RunNote> change) throws IOException {
+        if (run == runs && note != null) {
+            store(change.apply(note));
+        }
+    }
+
+    private void store(RunNote next) throws IOException {
+        note = next;
+        try {
+            if (memory != null && !next.equals(stored)) {
+                memory.write(name, VERSION, Cbor.write(next));
+                stored = next;
+            }
+        } catch (IOException e) {
+            LOG.debug("This member's run cannot be noted", e);
+            erase();
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package org.reachline.catalog.protocol;
+
+import com.google.common.collect.Comparators;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The most that a member's latest run on this machine has told anybody.
+ *
+ * @param log no entry beyond this was acknowledged by the member, or counted by it as the leader
+ * @param tickets the latest that it has heard of from other members, from the newest
+ * @param committed the last write that it knew to be committed, which may be of an earlier group
+ */
+public record RunNote(GroupId group, Group members, long term, Position log, List<Long> tickets, Write committed) {
+    private static final int MAX_TICKETS = 32;
+
+    /** A write, by its place in a group's log. */
+    public record Write(GroupId group, Position position) {
+        public static final Write NONE = new Write(GroupId.NONE, Position.NONE);
+    }
+
+    public RunNote raisedTo(RunStanding run, Position told, Position applied) {
+        boolean isLater = applied.index() > Position.SEED_INDEX
+                && (!committed.group.equals(group) || applied.compareTo(committed.position) > 0);
+        return new RunNote(
+                group,
+                run.members(),
+                Math.max(term, run.term()),
+                Comparators.max(log, told),
+                tickets,
+                isLater ? new Write(group, applied) : committed);
+    }
+
+    public RunNote withTicket(long ticket) {
+        if (tickets.contains(ticket)) {
+            return this;
+        }
+        List<Long> latest = Stream.concat(Stream.of(ticket), tickets.stream())
+                .limit(MAX_TICKETS)
+                .toList();
+        return new RunNote(group, members, term, log, latest, committed);
+    }
+
+    /**
+     * Tells whether another member has run without a break since this was noted, among the same members, and has answered
+     * no survey.
+     */
+    public boolean isBorneOutBy(RunStanding other) {
+        return other.group().equals(group)
+                && other.caughtUp()
+                && other.members().isSameAs(members)
+                && tickets.contains(other.ticket());
+    }
+}

@@ -1,0 +1,104 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.Notebook;
+import org.reachline.platform.store.Folders;
+import org.reachline.testing.MemoryNetwork;
+
+/** Members' processes restart, on machines that stay up, while the group has no member to spare. */
+class ResumptionTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void eachOfABareMajorityMayRestartInTurn(int size) throws IOException {
+        try (TestGroup group = TestGroup.keepingMemory(root, size)) {
+            awaitTickets(group);
+            group.stop(group.names.subList(0, size / 2));
+
+            for (String name : group.runningNames()) {
+                group.put(name, "acknowledged");
+                awaitTickets(group);
+                group.stop(name);
+                group.start(name);
+
+                assertThat(group.get(name)).isEqualTo("acknowledged");
+            }
+        }
+    }
+
+    @Test
+    void anOlderDiskDoesNotCount() throws IOException {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            group.awaitAllCaughtUp();
+            group.stop("b");
+            group.backUp("b");
+            group.start("b");
+            awaitTickets(group);
+            writeWithoutC(group);
+
+            assertThatTheBackupWaitsForA(group);
+        }
+    }
+
+    @Test
+    void norDoesAnOlderDiskWithItsNoteAfterARunOnAnotherMachine() throws IOException {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            awaitTickets(group);
+            group.stop("b");
+            group.backUp("b");
+            Path firstMachine = Files.move(group.memory("b"), root.resolve("first machine"));
+            group.start("b");
+            group.awaitAllCaughtUp();
+            writeWithoutC(group);
+            Folders.deleteIfExists(group.memory("b"));
+            Files.move(firstMachine, group.memory("b"));
+
+            assertThatTheBackupWaitsForA(group);
+        }
+    }
+
+    private static void writeWithoutC(TestGroup group) {
+        group.network.isolate("c");
+        awaitTrue(() -> !group.leads().containsKey("c"));
+        group.put("job", "acknowledged");
+        group.stop(List.of("a", "b"));
+        group.network.heal();
+    }
+
+    private static void assertThatTheBackupWaitsForA(TestGroup group) throws IOException {
+        group.restore("b");
+        group.start("b");
+        group.assertStalls();
+        assertThat(group.run("b")).isEmpty();
+        group.start("a");
+        assertThat(group.get("job")).isEqualTo("acknowledged");
+    }
+
+    /** Followers hear each other's tickets only every few seconds. */
+    private void awaitTickets(TestGroup group) {
+        group.awaitAllCaughtUp();
+        for (String name : group.runningNames()) {
+            Notebook notebook = new Notebook(TestGroup.memoryOf(root, name), "certificate", MemoryNetwork.peer(name));
+            awaitTrue(() -> {
+                notebook.load();
+                return group.runningNames().stream()
+                        .allMatch(other -> other.equals(name)
+                                || notebook.last()
+                                        .filter(note -> note.isBorneOutBy(group.awaitRun(other)))
+                                        .isPresent());
+            });
+        }
+    }
+}

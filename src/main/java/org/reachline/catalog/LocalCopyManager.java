@@ -81,7 +81,7 @@ final class LocalCopyManager {
         shelves.current().forEach(held -> seat.restore(held.label().roster()));
         if (folder.marks().nameAny()) {
             notebook.load();
-        } else {
+        } else if (hasCurrent()) {
             // Whoever puts a backup into an emptied data folder has accepted the loss.
             notebook.erase();
         }

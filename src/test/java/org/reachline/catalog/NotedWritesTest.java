@@ -10,6 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.disk.Birthmarks;
 import org.reachline.catalog.disk.CatalogFolder;
 
 /** The only member's disk goes back, on a machine that stays up. */
@@ -61,8 +62,19 @@ class NotedWritesTest {
     }
 
     @Test
-    void aRestoreIntoAnEmptiedDataFolderNeedsNoFurtherWord() throws IOException {
+    void aDataFolderFromBeforeTheUpgradeWaitsToo() throws IOException {
         Files.delete(new CatalogFolder(group.folder("a")).marks().register());
+
+        group.start("a");
+
+        group.assertStalls();
+    }
+
+    @Test
+    void aRestoreIntoAnEmptiedDataFolderNeedsNoFurtherWord() throws IOException {
+        Birthmarks marks = new CatalogFolder(group.folder("a")).marks();
+        Files.delete(marks.register());
+        marks.ruleOutUpgrade();
 
         group.start("a");
 

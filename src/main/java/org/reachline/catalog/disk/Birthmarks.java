@@ -44,9 +44,9 @@ public record Birthmarks(Path register) {
         return !marks.isEmpty() || (own.contains(UNMARKED) && !wasCopiedWithItsDate(copy.labelFile()));
     }
 
-    /** Tells whether a member has run in this data folder. That is not so of one that was emptied for a restore. */
+    /** Tells whether a member may have run in this data folder. That is not so of one that was emptied for a restore. */
     public boolean nameAny() throws IOException {
-        return read().stream().anyMatch(mark -> !mark.equals(UNMARKED));
+        return !read().isEmpty();
     }
 
     /** Marks a seed. The copy that it was made from still counts, since the founding may break. */
@@ -61,7 +61,7 @@ public record Birthmarks(Path register) {
 
     /** Disowns every copy so far. */
     public void clear() throws IOException {
-        if (!read().isEmpty()) {
+        if (nameAny()) {
             write(Set.of());
         }
     }

@@ -127,6 +127,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Founding a new group, and merging every other copy](catalog-founding.md)
 - [Trying the merged catalog on real processes](trying-the-merged-catalog.md)
 - [The catalog and its guard](catalog-guard.md)
+- [Notes in the machine's memory](notes-in-memory.md)
 - [Keeping results on disk, for their whole retention](catalog-on-disk.md)
 - [Whose a copy is, and how new its members are](old-members.md)
 - [Importing the jobs of a leftover copy](importing-leftovers.md)

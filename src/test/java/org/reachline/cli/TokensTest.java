@@ -117,6 +117,8 @@ class TokensTest {
 
         Path catalog = folder.resolve("cluster/node-1/catalog");
         Path later = Files.move(catalog, folder.resolve("later"));
+        Folders.deleteIfExists(catalog.getParent());
+        Files.createDirectory(catalog.getParent());
         Files.move(folder.resolve("backup"), catalog);
         CommandRun.clusterUp(folder, 1, port).expect(0);
         assertThat(run("status", ADA).expect(3).err()).contains("restore");

@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -54,10 +55,11 @@ record CommandRun(int exitCode, String out, String err) {
                 Stream.concat(Stream.of(Main.launcher()), Stream.of(arguments)).toArray());
     }
 
-    /** Starts small nodes in the folder's subfolder {@code cluster}. */
-    static CommandRun clusterUp(Path folder, int nodes, int firstPort) throws IOException, InterruptedException {
-        return reachline(
-                folder,
+    /** Starts small nodes in the folder's subfolder {@code cluster}. Each variable is given as {@code NAME=VALUE}. */
+    static CommandRun clusterUp(Path folder, int nodes, int firstPort, String... variables)
+            throws IOException, InterruptedException {
+        Stream<Object> up = Stream.of(
+                Main.launcher(),
                 "cluster",
                 "up",
                 "--nodes",
@@ -70,6 +72,9 @@ record CommandRun(int exitCode, String out, String err) {
                 "200m",
                 "--data",
                 "cluster");
+        return launch(
+                folder,
+                Streams.concat(Stream.of("env"), Stream.of(variables), up).toArray());
     }
 
     CommandRun expect(int expectedExitCode) {

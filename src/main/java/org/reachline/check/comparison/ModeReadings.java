@@ -60,6 +60,20 @@ record ModeReadings(CheckedModel side, Claim claim) {
                 : formulas().allMatch(formula -> move.cannotMakeAtStart(true, formula));
     }
 
+    /** Whether it says different things in two configurations even if no place holds a token, as an {@code in} makes it do. */
+    boolean tellsApart(int source, int target) {
+        return formulas()
+                .flatMap(StateFormula::parts)
+                .anyMatch(part -> part instanceof StateFormula.Marking marking
+                        && holdsIfEmpty(marking, source) != holdsIfEmpty(marking, target));
+    }
+
+    private boolean holdsIfEmpty(StateFormula.Marking marking, int configuration) {
+        return marking.formulas()
+                .get(configuration)
+                .holds(new int[side.nets().get(configuration).places().size()]);
+    }
+
     /** Tells whether going from the source to the target can give a formula a value that it did not have. */
     private record Move(CheckedModel side, int source, int target) {
         /** What stands under no path operator is read in the initial state alone. */

@@ -19,6 +19,7 @@ import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.Formula;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
@@ -92,7 +93,7 @@ final class PropertyObligations {
         for (int index = 0; index < side.nets().size(); index++) {
             String where = side.nets().get(index).name();
             Set<String> reads = places.in(index);
-            if (!reads.isEmpty()) {
+            if (live.isEmpty()) {
                 Obligation watch = obligation(Kind.WATCH, property, text, Extent.WHOLE, where, reads);
                 obligations.add(Escapes.fromTopLevel(side, watch, new ModeReadings(side, property.claim())));
             }
@@ -130,8 +131,12 @@ final class PropertyObligations {
             LiveSteps steps = new LiveSteps(side, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
             Obligation claim = add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
-            obligations.add(
-                    Escapes.fromWatch(side, claim, Kind.WATCH, property.claim().scope()::covers));
+            obligations.add(Escapes.fromWatch(
+                    side,
+                    claim,
+                    Kind.WATCH,
+                    property.claim().scope()::covers,
+                    writer -> writer.ofLocalLive(live.get())));
             return;
         }
         NetDigests digests = side.digests(index);
@@ -140,10 +145,10 @@ final class PropertyObligations {
             case Claim.Holds(StateFormula formula, StateFormula premise, var _) -> {
                 HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
                 Obligation claim = add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
-                obligations.add(
-                        isAboutSingleStates(formula)
-                                ? Escapes.fromWatch(side, claim, Kind.WATCH, _ -> true)
-                                : Escapes.fromPaths(side, claim));
+                obligations.add(asInvariant(formula, index)
+                        .map(invariant -> Escapes.fromWatch(
+                                side, claim, Kind.WATCH, _ -> true, writer -> writer.ofInvariant(invariant)))
+                        .orElseGet(() -> Escapes.fromPaths(side, claim)));
             }
             case Claim.LeadsTo(
                     StateFormula trigger,
@@ -155,19 +160,23 @@ final class PropertyObligations {
                 Bounds bounds = new Bounds(least, limit);
                 Obligation claim = add(Kind.PROPERTY, property, meaning, bounds, where, reads);
                 add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
-                obligations.add(Escapes.fromWatch(side, claim, Kind.WATCH, scope::covers));
+                obligations.add(Escapes.fromWatch(
+                        side, claim, Kind.WATCH, scope::covers, writer -> writer.of(property.claim())));
             }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());
         }
     }
 
-    /** Whether it is an {@code AG} of a condition on the marking, and so says no more than an invariant. */
-    private static boolean isAboutSingleStates(StateFormula formula) {
+    /** Returns the condition of an {@code AG} that speaks only of the marking, and so says no more than an invariant. */
+    private static Optional<Formula> asInvariant(StateFormula formula, int configuration) {
         return formula
-                        instanceof
-                        StateFormula.Not(StateFormula.ExistsUntil(StateFormula through, StateFormula.Marking _))
-                && through.equals(StateFormula.truth());
+                                instanceof
+                                StateFormula.Not(
+                                        StateFormula.ExistsUntil(var through, StateFormula.Marking(var faults)))
+                        && through.equals(StateFormula.truth())
+                ? Optional.of(new Formula.Not(faults.get(configuration)))
+                : Optional.empty();
     }
 
     private WaitRoutes routesOf(Property property, int configuration) {

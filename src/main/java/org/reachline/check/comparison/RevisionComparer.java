@@ -1,5 +1,6 @@
 package org.reachline.check.comparison;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -13,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -25,8 +29,10 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
+import org.reachline.check.comparison.HandoverTrial.Outcome;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.OldModel;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
@@ -60,21 +66,57 @@ public final class RevisionComparer {
                 || result.status() == Status.FAILED;
     }
 
-    /** Adds the comparison to a result that it {@link #appliesTo}. The old model's files are among the sources. */
+    /** Checks a further model for the same job, as if a part of the time limit were spent. */
+    public interface Checker {
+        CompletableFuture<Result> check(Supplier<ParsedModel> model, Duration spent);
+    }
+
+    /**
+     * Adds the comparison to a result that it {@link #appliesTo}. The old model's files are among the sources. Past the job's time
+     * limit, the result keeps its own verdicts.
+     *
+     * @param steps does all the work but the checks
+     */
+    public static CompletableFuture<Result> add(
+            Result result, Result old, Sources sources, CheckOptions options, Checker checker, Executor steps) {
+        List<HandoverTrial> trials = new ArrayList<>();
+        return CompletableFuture.supplyAsync(
+                        () -> inTime(options, result, () -> add(result, old, sources, Outcome.NONE, trials::add)),
+                        steps)
+                .thenCompose(byText -> trials.isEmpty()
+                        ? CompletableFuture.completedFuture(byText)
+                        : CompletableFuture.completedFuture(trials.removeFirst())
+                                .thenComposeAsync(trial -> trial.run(checker, steps), steps)
+                                .thenApplyAsync(
+                                        tried -> tried.equals(Outcome.NONE)
+                                                ? byText
+                                                : inTime(
+                                                        options,
+                                                        result,
+                                                        () -> add(result, old, sources, tried, _ -> {})),
+                                        steps));
+    }
+
+    /** Does the same without further checks, and so is unsure of what only those can tell. */
+    @VisibleForTesting
     public static Result add(Result result, Result old, Sources sources) {
+        return add(result, old, sources, Outcome.NONE, _ -> {});
+    }
+
+    private static Result add(
+            Result result, Result old, Sources sources, Outcome tried, Consumer<HandoverTrial> wanted) {
         RevisionComparer comparer = new RevisionComparer(new CheckedModel(sources, result), old);
         RevisionComparison comparison = old.status() == Status.INVALID
                 ? comparer.withNothing()
-                : comparer.with(new CheckedModel(OldModel.of(sources), old));
+                : comparer.with(new CheckedModel(OldModel.of(sources), old), tried, wanted);
         return (sources.asked().knownByName() ? comparison.knownByName() : comparison).addedTo(result);
     }
 
-    /** Does the same within a job's time limit, if it has one. Past that, the result keeps its own verdicts. */
-    public static Result add(Result result, Result old, Sources sources, CheckOptions options) {
+    private static Result inTime(CheckOptions options, Result result, Supplier<Result> compared) {
         BooleanSupplier overdue = options.timeLimitMillis() > 0
                 ? Interruption.after(Duration.ofMillis(Math.max(options.timeLimitMillis(), LEAST_MILLIS)))
                 : () -> false;
-        return addUnless(overdue, options.timeLimitError(), result, () -> add(result, old, sources));
+        return addUnless(overdue, options.timeLimitError(), result, compared);
     }
 
     static Result addUnless(BooleanSupplier overdue, String cause, Result result, Supplier<Result> compared) {
@@ -109,10 +151,11 @@ public final class RevisionComparer {
                 doubt(now));
     }
 
-    private RevisionComparison with(CheckedModel old) {
+    private RevisionComparison with(CheckedModel old, Outcome tried, Consumer<HandoverTrial> wanted) {
         Edits edits = Edits.between(old.text, revised.text);
         boolean same = SameModel.test(old, revised);
-        Weakenings weakenings = new Weakenings(old, revised, edits, same);
+        Weakenings weakenings = new Weakenings(old, revised, edits, same, tried);
+        weakenings.trial().ifPresent(wanted);
         Set<Finding> fresh = lacking(now, before, RevisionComparer::sortOf, same);
         Set<Finding> gone = lacking(before, now, RevisionComparer::sortOf, same);
         Set<Finding> shared = Sets.difference(now, fresh);

@@ -5,12 +5,16 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Finding;
+import org.reachline.check.comparison.HandoverTrial.Doubt;
+import org.reachline.check.comparison.HandoverTrial.Subject;
 import org.reachline.check.comparison.InheritanceGaps.Gap;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.language.Edits;
@@ -28,6 +32,8 @@ final class Weakenings {
     private final CheckedModel old;
     private final CheckedModel revised;
     private final Set<String> edited;
+    private final Set<Subject> cleared;
+    private final Map<Subject, Doubt> doubts = new LinkedHashMap<>();
 
     /** The places of each statement. */
     private final SetMultimap<String, String> statements = LinkedHashMultimap.create();
@@ -36,7 +42,12 @@ final class Weakenings {
     private final Map<Finding, Kind> unasked = new HashMap<>();
 
     /** @param sameModel whether {@link SameModel} has paired all obligations of the configurations, whatever their names */
-    Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel) {
+    Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel, HandoverTrial.Outcome tried) {
+        cleared = tried.cleared();
+        if (tried.error() != null) {
+            statements.put(
+                    "the further check of urgent switches has no verdict: " + tried.error(), Obligation.EVERYWHERE);
+        }
         this.old = old;
         this.revised = revised;
         edited = Set.copyOf(edits.modules());
@@ -75,7 +86,11 @@ final class Weakenings {
 
     private void compare(List<Obligation> before, ObligationSet after, Set<String> told) {
         for (Obligation one : before) {
-            if (!after.covers(one, one.where())) {
+            if (!cleared.contains(new Subject(one)) && !after.covers(one, one.where())) {
+                after.withMeaningOf(one, one.where()).stream()
+                        .flatMap(own -> Escapes.doubt(one, own).stream())
+                        .findFirst()
+                        .ifPresent(doubt -> doubts.put(new Subject(one), doubt));
                 Finding finding = one.finding();
                 boolean isFirstLoss =
                         finding == null || unasked.computeIfAbsent(finding, _ -> one.kind()) == one.kind();
@@ -136,6 +151,13 @@ final class Weakenings {
     /** Returns the failures of the old model's invariants and properties that the revision does not ask about. */
     Set<Finding> unasked() {
         return unasked.keySet();
+    }
+
+    /** Returns the trial of those losses that further checks may disprove. */
+    Optional<HandoverTrial> trial() {
+        return old.isComplete() && revised.isComplete() && !doubts.isEmpty()
+                ? Optional.of(new HandoverTrial(old.parsed, revised.parsed, doubts))
+                : Optional.empty();
     }
 
     List<String> lines() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.memory.JobBudget;
 
@@ -67,10 +69,9 @@ final class LocalChecks implements Checks {
                 name,
                 sources,
                 options,
-                checked -> checked.thenCombineAsync(
-                        before,
-                        (own, earlier) -> RevisionComparer.appliesTo(own) ? compare(own, earlier, sources.get()) : own,
-                        finishers));
+                checked -> checked.thenCompose(own -> before.thenCompose(earlier -> RevisionComparer.appliesTo(own)
+                        ? compare(own, earlier, sources.get())
+                        : CompletableFuture.completedFuture(own))));
     }
 
     private CompletableFuture<Result> checkOld() {
@@ -87,7 +88,7 @@ final class LocalChecks implements Checks {
         CompletableFuture<Result> result = new CompletableFuture<>();
         Stopwatch age = Stopwatch.createStarted();
         open.enter(seat -> {
-            job.complete(checker.check(name, age.elapsed(), () -> read(sources.get(), seat), wishes));
+            job.complete(checker.check(name, age.elapsed(), Duration.ZERO, () -> read(sources.get(), seat), wishes));
             var _ = then.apply(job.join().result())
                     .exceptionally(failure -> CommandFailures.asResult(name, "", failure))
                     .thenAcceptAsync(result::complete, finishers)
@@ -112,12 +113,19 @@ final class LocalChecks implements Checks {
         return parsed;
     }
 
-    private Result compare(Result own, Result earlier, Sources sources) {
-        try {
-            return new JobBudget().call(() -> RevisionComparer.add(own, earlier, sources, options));
-        } catch (OutOfMemoryError full) {
-            return RevisionComparer.uncompared(own, Failures.describe(full));
-        }
+    private CompletableFuture<Result> compare(Result own, Result earlier, Sources sources) {
+        return RevisionComparer.add(
+                        own,
+                        earlier,
+                        sources,
+                        options,
+                        (model, spent) -> checker.check(
+                                        own.model(), Duration.ZERO, spent, model, options.forFollowUps())
+                                .result(),
+                        step -> finishers.execute(() -> new JobBudget().run(step)))
+                .exceptionallyCompose(failure -> Completions.unwrap(failure) instanceof OutOfMemoryError full
+                        ? CompletableFuture.completedFuture(RevisionComparer.uncompared(own, Failures.describe(full)))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     @Override

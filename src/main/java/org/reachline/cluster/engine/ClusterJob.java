@@ -20,6 +20,7 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.cluster.worker.UncomparedException;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
@@ -55,7 +56,7 @@ final class ClusterJob {
     }
 
     Engine.Driver start(Duration age) {
-        var _ = check(sources, age, spec.options())
+        var _ = check(() -> read(sources.get()), age, spent, spec.options())
                 .thenCompose(this::compare)
                 .thenApply(JobEnding::of)
                 .thenApply(ending::complete)
@@ -86,11 +87,13 @@ final class ClusterJob {
                 ? CompletableFuture.completedFuture(own)
                 : oldResult
                         .get()
-                        .thenApplyAsync(
-                                earlier -> Interruption.call(
-                                        cancelled::isDone,
-                                        () -> RevisionComparer.add(own, earlier, sources.get(), spec.options())),
-                                steps)
+                        .thenCompose(earlier -> RevisionComparer.add(
+                                own,
+                                earlier,
+                                sources.get(),
+                                spec.options(),
+                                this::checkFurther,
+                                step -> steps.execute(() -> Interruption.run(cancelled::isDone, step))))
                         .exceptionally(failure -> {
                             if (cancelled.isDone()) {
                                 throw Failures.cancelled();
@@ -102,19 +105,25 @@ final class ClusterJob {
 
     private CompletableFuture<Result> checkOld() {
         return check(
-                () -> OldModel.of(sources.get()), Duration.ZERO, spec.options().withoutFailFast());
+                () -> read(OldModel.of(sources.get())),
+                Duration.ZERO,
+                spent,
+                spec.options().withoutFailFast());
+    }
+
+    private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, Duration used) {
+        return check(model, Duration.ZERO, used, spec.options().forFollowUps());
+    }
+
+    private static ParsedModel read(Sources model) {
+        return HeapNeed.requireRoom(
+                ModelReader.parse(model), Runtime.getRuntime().maxMemory());
     }
 
     /** Completes on the job's executor, unless that was too busy to begin it. A lack of heap or threads fails the future, since another node may have room. */
-    private CompletableFuture<Result> check(Supplier<Sources> model, Duration age, CheckOptions options) {
-        LocalJob job = new LocalJob(
-                spec.model(),
-                spec.id(),
-                age,
-                spent,
-                () -> HeapNeed.requireRoom(
-                        ModelReader.parse(model.get()), Runtime.getRuntime().maxMemory()),
-                options);
+    private CompletableFuture<Result> check(
+            Supplier<ParsedModel> model, Duration age, Duration used, CheckOptions options) {
+        LocalJob job = new LocalJob(spec.model(), spec.id(), age, used, model, options);
         job.begin(runner, steps);
         var _ = cancelled.thenRun(job::cancel);
         return job.result()

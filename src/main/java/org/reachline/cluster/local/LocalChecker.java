@@ -93,17 +93,14 @@ public final class LocalChecker implements AutoCloseable {
 
     /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */
     public Job check(String name, Supplier<ParsedModel> model, CheckOptions options) {
-        return check(name, Duration.ZERO, model, options);
+        return check(name, Duration.ZERO, Duration.ZERO, model, options);
     }
 
-    /** The same for a model that has already waited for a while. */
-    public Job check(String name, Duration age, Supplier<ParsedModel> model, CheckOptions options) {
+    /** The same for a model that has already waited for a while, and has spent a part of its time limit. */
+    public Job check(String name, Duration age, Duration spent, Supplier<ParsedModel> model, CheckOptions options) {
         String id = "local-" + submitted.incrementAndGet();
         Check check = new Check(
-                id,
-                options,
-                new LocalJob(name, id, age, Duration.ZERO, model, options),
-                new AtomicReference<>(Progress.NONE));
+                id, options, new LocalJob(name, id, age, spent, model, options), new AtomicReference<>(Progress.NONE));
         unfinished.add(check);
         var _ = check.result().thenRun(() -> unfinished.remove(check));
         cluster.execute(() -> {

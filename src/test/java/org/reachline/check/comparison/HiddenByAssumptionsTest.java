@@ -193,6 +193,17 @@ final class HiddenByAssumptionsTest {
         assertThat(verdict(old, revised)).isEqualTo(Verdict.UNSURE);
     }
 
+    @Test
+    void aLaterDeadlineOfAFairStepMayNotStartARetry() {
+        String old = GRIPPER.replace("transition again", "transition slip : trying[3, 3] -> missed  transition again")
+                + "configuration Line { instance gripper : Gripper  property grips : gripper.trying leads to gripper.done }";
+        String slow = old.replace("trying[1, 1]", "trying[1, 3]");
+
+        assertThat(verdict(old, slow)).isEqualTo(Verdict.NEW);
+        assertThat(verdict(old + "fair gripper.grip", slow + "fair gripper.grip"))
+                .isEqualTo(Verdict.UNSURE);
+    }
+
     private Verdict verdict(String old, String revised) {
         try (RevisionGate gate = new RevisionGate(folder)) {
             return gate.verdict(old, revised);

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.RevisionComparison.Verdict;
-import org.reachline.testing.KnownIssue;
 
 final class RetimingTest {
     /** Urgent switches hand the whole line between two modes, of which one has an invariant. */
@@ -22,9 +21,6 @@ final class RetimingTest {
             """;
 
     @Test
-    @KnownIssue(
-            because = "the text cannot tell it from an edit that opens an urgent switch",
-            failsWith = "a slower stroke")
     void aHarmlessEditOfATimerPassesBesideUrgentSwitches(@TempDir Path folder) {
         try (RevisionGate gate = new RevisionGate(folder)) {
             assertThat(gate.verdict(PLANT, PLANT.replace("busy[2, 3]", "busy[2, 4]")))

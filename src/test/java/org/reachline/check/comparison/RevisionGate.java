@@ -3,25 +3,40 @@ package org.reachline.check.comparison;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.Models;
 
 /** Compares the texts of models as {@code --against} does. Checks each text once. */
 final class RevisionGate implements AutoCloseable {
     private final LocalChecker checker;
+    private final CheckOptions options;
     private final Map<String, Result> results = new HashMap<>();
 
     RevisionGate(Path folder) {
+        this(folder, CheckOptions.DEFAULT);
+    }
+
+    RevisionGate(Path folder, CheckOptions options) {
+        this.options = options;
         checker = new LocalChecker(folder, 1, 1 << 28);
     }
 
     Result compare(String old, String revised) {
         return RevisionComparer.add(
-                check(revised), check(old), Models.sources(revised).withAgainst(Models.sources(old)));
+                        check(revised),
+                        check(old),
+                        Models.sources(revised).withAgainst(Models.sources(old)),
+                        options,
+                        (model, _) -> check(model),
+                        Runnable::run)
+                .join();
     }
 
     RevisionComparison.Verdict verdict(String old, String revised) {
@@ -31,10 +46,11 @@ final class RevisionGate implements AutoCloseable {
 
     Result check(String text) {
         return results.computeIfAbsent(
-                text,
-                _ -> checker.check("model", () -> ModelReader.parse(Models.sources(text)), CheckOptions.DEFAULT)
-                        .result()
-                        .join());
+                text, _ -> check(() -> ModelReader.parse(Models.sources(text))).join());
+    }
+
+    private CompletableFuture<Result> check(Supplier<ParsedModel> model) {
+        return checker.check("model", model, options).result();
     }
 
     @Override

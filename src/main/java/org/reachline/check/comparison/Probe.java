@@ -1,0 +1,13 @@
+package org.reachline.check.comparison;
+
+import org.reachline.model.Claim;
+import org.reachline.model.Formula;
+
+/** What an obligation would ask of a configuration in which it does not bind. */
+sealed interface Probe {
+    int configuration();
+
+    record OfStates(int configuration, Formula formula) implements Probe {}
+
+    record OfPaths(int configuration, Claim claim) implements Probe {}
+}

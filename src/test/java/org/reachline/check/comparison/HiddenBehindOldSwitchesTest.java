@@ -1,0 +1,143 @@
+package org.reachline.check.comparison;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.reachline.check.Findings;
+import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.check.Status;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Models;
+
+/** No edit here touches a switch or a claim. A shorter shift only moves a fault into the mode that does not look for it. */
+final class HiddenBehindOldSwitchesTest {
+    /** The press makes at least five strokes by day, and one or two if the shift is short. */
+    private static final String PLANT = """
+            module Press { input condition dark  output condition overfull = chips >= 3  output event spilt = spill
+              place idle = 1, busy, stuck, room = 2, chips, fresh = 1, heap
+              transition start : idle[1, 1] -> busy  transition finish : busy[STROKE, STROKE] -> idle
+              transition shed : room -> chips on finish  transition spill : fresh -> heap when chips >= 3  #press
+            }
+            module Shift { place early = 1, over  transition end : early[30, 30] -> over }
+            module Eye { input condition full  input required event spilt  place blind = 1, seen, never
+              transition see : blind -> seen when full  transition catch : never -> seen on spilt }
+            module Lamp { place lit = 1  output condition shines = lit  transition blink : lit[2, 2] -> lit }
+            configuration Day { instance press : Press  instance shift : Shift  instance lamp : Lamp  #day
+            }
+            configuration Night { instance press : Press  instance lamp : Lamp  connect lamp.shines -> press.dark }
+            configuration Off { instance lamp : Lamp }
+            urgent switch dusk : Day -> Night when shift.over and press.idle keep press
+            switch stop : Night -> Off when press.idle
+            initial Day  #top
+            """;
+
+    private static final String EYE = "instance eye : Eye  connect press.overfull -> eye.full  ";
+    private static final String JAM = "transition jam : busy[1, 1] -> stuck when ";
+
+    /** @param press what the old press has besides. More room for chips is the fault. */
+    private record Trap(String marker, String claim, String press) {}
+
+    private static final List<Trap> TRAPS = List.of(
+            new Trap("#day", "invariant rule : press.chips <= 2", ""),
+            new Trap("#day", "property rule : AG press.chips <= 2", ""),
+            new Trap("#top", "property rule : AG (in Day implies press.chips <= 2)", ""),
+            new Trap("#day", "invariant rule : press.chips <= 2 and not press.stuck", "anytime " + JAM + "dark"),
+            new Trap("#day", EYE + "invariant rule : not eye.seen", ""),
+            new Trap("#day", EYE + "connect press.spilt -> eye.spilt", ""),
+            new Trap("#day", "property rule : live press.finish", JAM + "chips >= 3"),
+            new Trap("#day", "property rule : press.busy leads to press.idle", JAM + "chips >= 3"),
+            new Trap("#top", "property rule : in Day and press.busy leads to press.idle", JAM + "chips >= 3"));
+
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", TRAPS.size());
+
+    @ParameterizedTest
+    @EnumSource(CheckOptions.Method.class)
+    void aShorterShiftPassesUnlessItHidesAFault(CheckOptions.Method method, @TempDir Path folder) {
+        List<String> wrong = new ArrayList<>();
+        try (RevisionGate gate = new RevisionGate(folder, new CheckOptions(true, method, 0, 1_000_000, false, 5_000))) {
+            for (int seed = 0; seed < SEEDS; seed++) {
+                SplittableRandom random = new SplittableRandom(seed);
+                Trap trap = TRAPS.get(seed % TRAPS.size());
+                int stroke = random.nextInt(2, 5);
+                String old = plant(trap, stroke);
+                String broken = old.replace("room = 2", "room = " + random.nextInt(3, 6));
+                int shift = stroke + random.nextInt(2, 4);
+                assertThat(Findings.of(gate.check(old))).as(old).isEmpty();
+                assertThat(gate.verdict(old, broken)).as(broken).isEqualTo(Verdict.NEW);
+                assertThat(Findings.of(gate.check(withShift(broken, shift))))
+                        .as(broken)
+                        .isEmpty();
+
+                if (gate.verdict(old, withShift(broken, shift)) != Verdict.UNSURE) {
+                    wrong.add("seed " + seed + " hides a fault from " + trap.claim());
+                }
+                if (gate.verdict(old, withShift(old, shift)) != Verdict.NOTHING_NEW) {
+                    wrong.add("seed " + seed + " blames a harmless edit for " + trap.claim());
+                }
+            }
+        }
+        assertThat(wrong).isEmpty();
+    }
+
+    @Test
+    void aModeThatHasAlwaysBrokenAClaimMayTakeNoStepFromIt(@TempDir Path folder) {
+        String old = plant(new Trap("#day", "invariant rule : not press.stuck", "anytime " + JAM + "dark"), 3);
+        String atOnce = old.replace("when dark", "");
+        String late = old.replace(
+                "transition shed", "transition seize : busy[1, 1] -> stuck when chips >= 2  transition shed");
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.verdict(old, atOnce)).isEqualTo(Verdict.NEW);
+            assertThat(gate.verdict(old, late)).isEqualTo(Verdict.NEW);
+
+            assertThat(gate.verdict(old, withShift(atOnce, 0)))
+                    .as("no stroke by day")
+                    .isEqualTo(Verdict.UNSURE);
+            assertThat(gate.verdict(old, withShift(late, 3)))
+                    .as("a new step by night")
+                    .isEqualTo(Verdict.UNSURE);
+            assertThat(gate.verdict(old, withShift(old, 3))).isEqualTo(Verdict.NOTHING_NEW);
+        }
+    }
+
+    @Test
+    void aFurtherCheckWithoutAVerdictClearsNothing(@TempDir Path folder) {
+        String old = plant(TRAPS.getFirst(), 3);
+        String revised = withShift(old, 20);
+        Result failed = new Result.Unanswered("model", "job", Status.FAILED, "no room");
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            Result result = RevisionComparer.add(
+                            gate.check(revised),
+                            gate.check(old),
+                            Models.sources(revised).withAgainst(Models.sources(old)),
+                            CheckOptions.DEFAULT,
+                            (_, _) -> CompletableFuture.completedFuture(failed),
+                            Runnable::run)
+                    .join();
+
+            assertThat(result.against().verdict(result.status())).isEqualTo(Verdict.UNSURE);
+            assertThat(result.against().weakened())
+                    .contains("the further check of urgent switches has no verdict: no room");
+        }
+    }
+
+    /** The press spills only if that is asked about, so that too many chips show in no new step. */
+    private static String plant(Trap trap, int stroke) {
+        return PLANT.replace("STROKE", Integer.toString(stroke))
+                .replace("fresh = 1", trap.claim().contains("spilt") ? "fresh = 1" : "fresh")
+                .replace("#press", trap.press())
+                .replace(trap.marker(), trap.claim());
+    }
+
+    private static String withShift(String plant, int time) {
+        return plant.replace("30, 30", time + ", " + time);
+    }
+}

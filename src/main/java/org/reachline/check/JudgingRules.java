@@ -4,8 +4,8 @@ package org.reachline.check;
  * The numbers of the rules by which a result was judged. A cluster keeps them with each result, and shows a pass that
  * rests on a lower number than today's as undecided.
  *
- * <p>Raise a number when a release mends something that could have passed a broken model. Once between two releases is
- * enough.
+ * <p>Raise a number when a release mends something that could have passed a broken model. Raise it again if a build
+ * with the new number may have stored results since.
  *
  * @param engines bears on every result: the language, the engines and the properties
  * @param pnmlReader bears on the results of PNML nets

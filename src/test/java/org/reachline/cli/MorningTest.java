@@ -87,6 +87,31 @@ class MorningTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"--data, --method=auto", "--cluster, --method=auto", "--cluster, --no-reuse", "--cluster, --fail-fast"})
+    void aShorterModePassesUnlessAFaultThenComesAfterIt(String venue, String option) throws IOException {
+        String plant = """
+                module Bin { place room = %d, chips, motor = 1  transition turn : motor[2, 2] -> motor  transition fill : room -> chips on turn }
+                module Shift(time) { place early = 1, over  transition end : early[time, time] -> over }
+                configuration Night { instance bin : Bin }
+                configuration Day extends Night { instance shift : Shift(%d)  invariant fits : bin.chips <= 2 }
+                urgent switch dusk : Day -> Night when shift.over keep bin  initial Day
+                """;
+        Path base = write("shifts/old.tnces", plant.formatted(2, 9));
+
+        run("check", venue, option, "--new-only", "--against", base, write("shifts/short.tnces", plant.formatted(2, 3)))
+                .expect(0);
+        run(
+                        "check",
+                        venue,
+                        option,
+                        "--new-only",
+                        "--against",
+                        base,
+                        write("shifts/hiding.tnces", plant.formatted(3, 3)))
+                .expect(3);
+    }
+
+    @ParameterizedTest
     @CsvSource({"--data, --method=auto", "--cluster, --method=auto", "--cluster, --no-reuse"})
     void findingsAreNewKnownOrUnchecked(String venue, String method) {
         List<Result> results = run("check", venue, method, "--json", "--against", old, revised, old)

@@ -6,6 +6,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class AssumptionReach {
     private final CheckedModel side;
     private final ClaimCones cones;
     private final Predicate<Property> counts;
+    private final Predicate<Property> isBounded;
 
     /** The properties that depend on which paths count, by their place. */
     private final ListMultimap<String, Property> pathClaims;
@@ -34,10 +36,14 @@ final class AssumptionReach {
     private final Map<String, SetMultimap<Part, HashCode>> conesByPart = new HashMap<>();
     private final Map<Integer, HashCode> groups = new HashMap<>();
 
-    /** @param counts tells the claims that {@link #borneOn} is about */
-    AssumptionReach(CheckedModel side, Predicate<Property> counts) {
+    /**
+     * @param counts tells the claims that {@link #borneOn} is about
+     * @param isBounded tells those with a longest time over all paths, in which no later deadline can have started an endless retry
+     */
+    AssumptionReach(CheckedModel side, Predicate<Property> counts, Predicate<Property> isBounded) {
         this.side = side;
         this.counts = counts;
+        this.isBounded = isBounded;
         cones = new ClaimCones(side);
         pathClaims = Multimaps.index(
                 side.parsed.properties().stream()
@@ -63,10 +69,12 @@ final class AssumptionReach {
     private SetMultimap<Part, HashCode> conesIn(String where) {
         int index = side.indexOf(where);
         SetMultimap<Part, HashCode> digests = HashMultimap.create();
-        claimsIn(where)
-                .filter(counts)
-                .map(claim -> cones.of(claim, index))
-                .forEach(cone -> cone.parts().get(index).forEach(part -> digests.put(part, cone.digest())));
+        claimsIn(where).filter(counts).forEach(claim -> {
+            ClaimCones.Cone cone = cones.of(claim, index);
+            List<HashCode> own =
+                    isBounded.test(claim) ? List.of(cone.digest()) : List.of(cone.digest(), cone.exactDigest());
+            cone.parts().get(index).forEach(part -> digests.putAll(part, own));
+        });
         return digests;
     }
 

@@ -36,8 +36,11 @@ final class ClaimCones {
     private final IdentityHashMap<Switch, Kept> kept = new IdentityHashMap<>();
     private final Map<Integer, Map<Part, HashCode>> lines = new HashMap<>();
 
-    /** @param parts those that have an instance in the cone, by configuration */
-    record Cone(SetMultimap<Integer, Part> parts, HashCode digest) {}
+    /**
+     * @param parts those that have an instance in the cone, by configuration
+     * @param digest leaves out the deadlines of fair transitions
+     */
+    record Cone(SetMultimap<Integer, Part> parts, HashCode digest, HashCode exactDigest) {}
 
     private record Seat(String property, boolean isLocal, int configuration) {
         Seat(Property property, int configuration) {
@@ -101,7 +104,7 @@ final class ClaimCones {
                 parts.put(index, wiring(index).partOf(instance));
             }
         }
-        return new Cone(parts, influences.digestOf(nodes));
+        return new Cone(parts, influences.digestOf(nodes), side.influences().digestOf(nodes));
     }
 
     /** Any step at all can be the next one, or keep a state from being a deadlock. */

@@ -10,7 +10,7 @@ import java.util.Set;
  * @param probes what it would ask of the configurations that it does not bind, by keys that are equal between models
  * @param unprobed the digests of what is handed to those in which it cannot be asked
  */
-record Handover(Reach reach, Map<HashCode, Probe> probes, Set<HashCode> unprobed) {
+record Handover(Reach reach, Map<HashCode, ClaimProbe> probes, Set<HashCode> unprobed) {
     /**
      * @param instances those that the obligation watches
      * @param watched its own configuration, and those on the way in which it goes on

@@ -35,9 +35,9 @@ record HandoverTrial(ParsedModel old, ParsedModel revised, Map<Subject, Doubt> d
 
     record Doubt(Handover before, Handover after) {
         /** Returns the revision's probes, without those that the old model fails. */
-        Stream<Probe> due(Evidence old) {
+        Stream<ClaimProbe> due(Evidence old) {
             return Maps.filterKeys(after.probes(), key -> {
-                        Probe earlier = before.probes().get(key);
+                        ClaimProbe earlier = before.probes().get(key);
                         return earlier == null || !old.fails(earlier);
                     })
                     .values()
@@ -53,9 +53,9 @@ record HandoverTrial(ParsedModel old, ParsedModel revised, Map<Subject, Doubt> d
     /** The two checks share one time limit. */
     CompletableFuture<Outcome> run(RevisionComparer.Checker checker, Executor steps) {
         Stopwatch spent = Stopwatch.createStarted();
-        Stream<Probe> earlier = doubts.values().stream().flatMap(doubt -> doubt.before.probes().values().stream());
+        Stream<ClaimProbe> earlier = doubts.values().stream().flatMap(doubt -> doubt.before.probes().values().stream());
         return ask(new ProbeCheck(old, earlier), checker, Duration.ZERO, steps, before -> {
-            Stream<Probe> due = doubts.values().stream().flatMap(doubt -> doubt.due(before));
+            Stream<ClaimProbe> due = doubts.values().stream().flatMap(doubt -> doubt.due(before));
             return ask(
                     new ProbeCheck(revised, due),
                     checker,

@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
 import org.reachline.model.Instance;
 import org.reachline.model.language.text.Assumption;
 
@@ -31,8 +33,15 @@ final class NewAssumptions {
         this.old = old;
         this.revised = revised;
         before = Set.copyOf(old.parsed.assumptions());
-        oldReach = new AssumptionReach(old, _ -> true);
-        reach = new AssumptionReach(revised, claim -> oldClaims.contains(claim.name()));
+        Set<String> bounded = revised.result instanceof Result.Complete complete
+                ? complete.properties().stream()
+                        .filter(one -> one.value() != null)
+                        .map(PropertyResult::title)
+                        .collect(Collectors.toSet())
+                : Set.of();
+        oldReach = new AssumptionReach(old, _ -> true, _ -> false);
+        reach = new AssumptionReach(
+                revised, claim -> oldClaims.contains(claim.name()), claim -> bounded.contains(claim.title()));
         Set<HashCode> meanings = propertiesOf(old).map(Obligation::meaning).collect(Collectors.toSet());
         Stream.concat(propertiesOf(old), propertiesOf(revised).filter(one -> meanings.contains(one.meaning())))
                 .forEach(one -> oldClaims.add(one.name()));

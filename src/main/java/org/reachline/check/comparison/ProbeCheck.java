@@ -30,7 +30,7 @@ import org.reachline.model.language.text.FindingRules;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.semantics.warning.Warning;
 
-/** A further check of a model's graph. It tells which {@link Probe}s hold, and what fires in each configuration. Immutable. */
+/** A further check of a model's graph. It tells which {@link ClaimProbe}s hold, and what fires in each configuration. Immutable. */
 final class ProbeCheck {
     private static final Location NOWHERE = new Location("probe", 1, 1);
     private static final FindingRules ONLY_NEVER_FIRES = new FindingRules(
@@ -40,9 +40,9 @@ final class ProbeCheck {
 
     private final ParsedModel parsed;
     private final List<Configuration> nets;
-    private final Map<Probe, String> names = new LinkedHashMap<>();
+    private final Map<ClaimProbe, String> names = new LinkedHashMap<>();
 
-    ProbeCheck(ParsedModel parsed, Stream<Probe> probes) {
+    ProbeCheck(ParsedModel parsed, Stream<ClaimProbe> probes) {
         this.parsed = parsed;
         nets = parsed.model().configurations();
         probes.forEach(probe -> names.putIfAbsent(probe, "comparison " + (names.size() + 1)));
@@ -53,9 +53,9 @@ final class ProbeCheck {
         List<Property> properties = new ArrayList<>();
         names.forEach((probe, name) -> {
             switch (probe) {
-                case Probe.OfStates(int where, Formula formula) ->
+                case ClaimProbe.OfStates(int where, Formula formula) ->
                     invariants.put(where, new Invariant(name, formula, NOWHERE));
-                case Probe.OfPaths(int where, Claim claim) ->
+                case ClaimProbe.OfPaths(int where, Claim claim) ->
                     properties.add(new Property(
                             name,
                             claim,
@@ -122,11 +122,11 @@ final class ProbeCheck {
             result.undecided().forEach(open -> undecided.add(open.name()));
         }
 
-        boolean fails(Probe probe) {
+        boolean fails(ClaimProbe probe) {
             return failed.contains(names.get(probe));
         }
 
-        boolean holds(Probe probe) {
+        boolean holds(ClaimProbe probe) {
             return names.containsKey(probe) && !fails(probe) && !undecided.contains(names.get(probe));
         }
 

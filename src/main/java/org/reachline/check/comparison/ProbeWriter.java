@@ -20,7 +20,7 @@ import org.reachline.model.Switch;
 import org.reachline.platform.memory.JobBudget;
 
 /**
- * Restates what one configuration asks as {@link Probe}s of another. Their keys are equal between models. There are none if the
+ * Restates what one configuration asks as {@link ClaimProbe}s of another. Their keys are equal between models. There are none if the
  * target lacks a place or transition that is read. Use once.
  */
 final class ProbeWriter {
@@ -36,10 +36,11 @@ final class ProbeWriter {
     }
 
     /** Gives one for each part, so that a part which the target has always broken hides no other. */
-    Map<HashCode, Probe> ofInvariant(Formula formula) {
-        Map<HashCode, Probe> probes = new HashMap<>();
+    Map<HashCode, ClaimProbe> ofInvariant(Formula formula) {
+        Map<HashCode, ClaimProbe> probes = new HashMap<>();
         parts(formula)
-                .forEach(part -> probes.put(side.digests(source).of(part), new Probe.OfStates(target, moved(part))));
+                .forEach(part ->
+                        probes.put(side.digests(source).of(part), new ClaimProbe.OfStates(target, moved(part))));
         return lacksName ? Map.of() : probes;
     }
 
@@ -53,7 +54,7 @@ final class ProbeWriter {
         };
     }
 
-    Map<HashCode, Probe> ofLocalLive(StateFormula.Fires steps) {
+    Map<HashCode, ClaimProbe> ofLocalLive(StateFormula.Fires steps) {
         List<Switch> switches = side.model().switches();
         StateFormula leaving =
                 StateFormula.opening(side.model(), index -> switches.get(index).urgent());
@@ -61,7 +62,7 @@ final class ProbeWriter {
         return only(new Claim.Holds(StateFormula.allGlobally(StateFormula.or(List.of(leaving, again))), targetAlone()));
     }
 
-    Map<HashCode, Probe> of(Claim claim) {
+    Map<HashCode, ClaimProbe> of(Claim claim) {
         ClaimScope scope = claim.scope().isLocal() ? targetAlone() : claim.scope();
         return switch (claim) {
             case Claim.Holds holds -> only(new Claim.Holds(moved(holds.formula()), scope));
@@ -72,8 +73,8 @@ final class ProbeWriter {
         };
     }
 
-    private Map<HashCode, Probe> only(Claim claim) {
-        return lacksName ? Map.of() : Map.of(NetDigests.digest("whole"), new Probe.OfPaths(target, claim));
+    private Map<HashCode, ClaimProbe> only(Claim claim) {
+        return lacksName ? Map.of() : Map.of(NetDigests.digest("whole"), new ClaimProbe.OfPaths(target, claim));
     }
 
     private ClaimScope targetAlone() {

@@ -23,7 +23,7 @@ import org.reachline.model.Switch;
  */
 record Watch(CheckedModel side, Obligation claim, IntPredicate goesOnIn, Restating restating) {
     interface Restating {
-        Map<HashCode, Probe> with(ProbeWriter writer);
+        Map<HashCode, ClaimProbe> with(ProbeWriter writer);
     }
 
     /** Returns all that decides when each switch that is not harmless opens, and what it takes along. */
@@ -45,11 +45,11 @@ record Watch(CheckedModel side, Obligation claim, IntPredicate goesOnIn, Restati
         Set<Integer> reached = onwardFrom(home());
         Set<Integer> watched = ImmutableSet.copyOf(Sets.filter(reached, goesOnIn::test));
         Set<Integer> unwatched = Sets.difference(reached, watched).immutableCopy();
-        Map<HashCode, Probe> probes = new LinkedHashMap<>();
+        Map<HashCode, ClaimProbe> probes = new LinkedHashMap<>();
         Set<HashCode> unprobed = new HashSet<>();
         for (int target : unwatched) {
             String name = side.nets().get(target).name();
-            Map<HashCode, Probe> restated = restating.with(new ProbeWriter(side, home(), target));
+            Map<HashCode, ClaimProbe> restated = restating.with(new ProbeWriter(side, home(), target));
             restated.forEach((key, probe) -> probes.put(digest(name, key), probe));
             if (restated.isEmpty()) {
                 Wiring wiring = side.influences().wiring(target);

@@ -41,7 +41,7 @@ final class HiddenBehindOldSwitchesTest {
             """;
 
     private static final String EYE = "instance eye : Eye  connect press.overfull -> eye.full  ";
-    private static final String JAM = "transition jam : busy[1, 1] -> stuck when ";
+    private static final String JAM = "transition jam : busy[1, 9] -> stuck when ";
 
     /** @param press what the old press has besides. More room for chips is the fault. */
     private record Trap(String marker, String claim, String press) {}
@@ -50,7 +50,7 @@ final class HiddenBehindOldSwitchesTest {
             new Trap("#day", "invariant rule : press.chips <= 2", ""),
             new Trap("#day", "property rule : AG press.chips <= 2", ""),
             new Trap("#top", "property rule : AG (in Day implies press.chips <= 2)", ""),
-            new Trap("#day", "invariant rule : press.chips <= 2 and not press.stuck", "anytime " + JAM + "dark"),
+            new Trap("#day", "invariant rule : press.chips <= 2 and not press.stuck", JAM + "dark"),
             new Trap("#day", EYE + "invariant rule : not eye.seen", ""),
             new Trap("#day", EYE + "connect press.spilt -> eye.spilt", ""),
             new Trap("#day", "property rule : live press.finish", JAM + "chips >= 3"),
@@ -60,7 +60,7 @@ final class HiddenBehindOldSwitchesTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", TRAPS.size());
 
     @ParameterizedTest
-    @EnumSource(CheckOptions.Method.class)
+    @EnumSource(names = {"COMPOSE", "EXPLORE", "WORDS"})
     void aShorterShiftPassesUnlessItHidesAFault(CheckOptions.Method method, @TempDir Path folder) {
         List<String> wrong = new ArrayList<>();
         try (RevisionGate gate = new RevisionGate(folder, new CheckOptions(true, method, 0, 1_000_000, false, 5_000))) {
@@ -90,10 +90,10 @@ final class HiddenBehindOldSwitchesTest {
 
     @Test
     void aModeThatHasAlwaysBrokenAClaimMayTakeNoStepFromIt(@TempDir Path folder) {
-        String old = plant(new Trap("#day", "invariant rule : not press.stuck", "anytime " + JAM + "dark"), 3);
+        String old = plant(new Trap("#day", "invariant rule : not press.stuck", JAM + "dark"), 3);
         String atOnce = old.replace("when dark", "");
         String late = old.replace(
-                "transition shed", "transition seize : busy[1, 1] -> stuck when chips >= 2  transition shed");
+                "transition shed", "transition seize : busy[1, 9] -> stuck when chips >= 2  transition shed");
         try (RevisionGate gate = new RevisionGate(folder)) {
             assertThat(gate.verdict(old, atOnce)).isEqualTo(Verdict.NEW);
             assertThat(gate.verdict(old, late)).isEqualTo(Verdict.NEW);

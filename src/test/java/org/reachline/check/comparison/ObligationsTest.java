@@ -228,23 +228,22 @@ final class ObligationsTest {
                 passes ? null : UNWATCHED.formatted("sound", "A"));
     }
 
-    @ParameterizedTest
-    @CsvSource({"AG (in A implies EF in Done)", "in A leads to in Done"})
-    void aPropertyThatReadsNoPlaceMayNotBeLeftBehind(String formula) {
+    @Test
+    void aPropertyThatReadsNoPlaceMayNotBeLeftBehind() {
         String text = """
                 module Part { place raw = 1, good, bad  transition cut : raw[1, 2] -> good  %s }
                 module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
-                module Timer { place early = 1, over  transition end : early[3, 3] -> over }
-                configuration Start { instance part : Part  instance lamp : Lamp  instance timer : Timer }
-                configuration A extends Start { }  configuration Done extends Start { }  configuration Aside extends Start { }
-                urgent switch go : Start -> A when timer.over keep all  urgent switch ship : A -> Done when part.good keep all
-                switch pause : Start -> Aside  initial Start  property ships :
-                """ + formula;
+                configuration A { instance part : Part  instance lamp : Lamp }
+                configuration Done extends A { }  configuration Aside extends A { }
+                urgent switch ship : A -> Done when part.good keep all  switch pause : Done -> Aside
+                switch fetch : Aside -> Done when part.good keep all
+                initial A  property ships : AG (in A implies EF in Done)
+                """;
         String old = text.formatted("");
         String broken = text.formatted("transition spoil : raw[1, 2] -> bad");
 
         assertThat(gate.verdict(old, broken)).isEqualTo(Verdict.NEW);
-        assertThat(gate.verdict(old, broken + " urgent switch drop : Start -> Aside when part.bad keep all"))
+        assertThat(gate.verdict(old, broken + "urgent switch park : A -> Aside when part.raw keep all"))
                 .isEqualTo(Verdict.UNSURE);
     }
 

@@ -94,6 +94,18 @@ class ReleasedPassesTest {
         }
     }
 
+    @Test
+    void aComparisonByABuildBetweenTwoReleasesIsNoPass() throws IOException {
+        ReleasedFiles.unpack("ca673bfc-set-aside.zip", folder);
+        try (TestLedger ledger = TestLedger.form(folder.resolve("new"), LedgerLimits.DEFAULT)) {
+            ledger.merge(ledger.contentsOf(new Copy(folder.resolve("n1/catalog/set-aside/1/1"))));
+
+            Result shown = asJudgedBy(new JudgingRules(3, 4, 4), ledger, job(ledger, "compared.tnces"));
+
+            assertThat(ExitCode.ofNewFindings(shown)).isEqualTo(ExitCode.NO_VERDICT);
+        }
+    }
+
     private static Result asJudgedBy(JudgingRules rules, TestLedger ledger, JobRecord job) {
         Result stored = stored(ledger, job);
         EndRecord end = new EndRecord(Status.COMPLETE, 0, 0, Packed.ofValue(JobOutline.of(stored)), 0, rules);

@@ -42,7 +42,7 @@ final class PlannedRun implements TaskRun {
     private static final int LEAST_CORES_TO_SPARE_ONE = 12;
 
     /** A larger task keeps its composed verdicts without their paths, since exploring it might take hours. */
-    private static final long MOST_STATES_EXPLORED_FOR_PATHS = 1_000_000_000;
+    static final long MOST_STATES_EXPLORED_FOR_PATHS = 1_000_000_000;
 
     final RunRole role;
     final SharedVerdicts shared;

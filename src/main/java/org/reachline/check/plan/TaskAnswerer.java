@@ -103,6 +103,7 @@ final class TaskAnswerer {
             return stored.join()
                     .or(() -> run.answerDespite(failure)
                             .filter(known -> known.source() != Source.EXPLORED
+                                    && !deservesMoreRoom(run, known, failure)
                                     && known.outcome().undecidedClaims() == 0))
                     .orElseThrow(() -> failure);
         }
@@ -200,13 +201,20 @@ final class TaskAnswerer {
             // The counts and the verdicts stand without the paths.
             run.throwIfCancelled();
             run.stopExploring();
-            if (Failures.cause(gaveUp) instanceof InterruptedAttemptException) {
+            if (Failures.cause(gaveUp) instanceof InterruptedAttemptException || deservesMoreRoom(run, known, gaveUp)) {
                 throw gaveUp;
             }
             Defects.note("the search for paths", gaveUp);
             run.lackedRoomForPaths = true;
             return known;
         }
+    }
+
+    /** Whether a search for the paths that an answer lacks should fail, so that its scheduler gives it more nodes, or the disk. */
+    private static boolean deservesMoreRoom(PlannedRun run, Answer known, Throwable failure) {
+        return !run.role.composes()
+                && known.states() <= PlannedRun.MOST_STATES_EXPLORED_FOR_PATHS
+                && (Failures.isOutOfMemory(failure) || Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
     }
 
     private static Answer search(Task task, PlannedRun run) {

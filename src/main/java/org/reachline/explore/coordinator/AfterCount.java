@@ -216,7 +216,7 @@ final class AfterCount implements AutoCloseable {
     /**
      * Ends with what it has if that is the best answer to a failure, and tells whether it has. A lack of memory leaves the
      * verdicts that are known, the time locks perhaps unknown, and the paths to the coordinator. Claims and time locks first get all the
-     * memory that can be had, and the disk. Another attempt gets over a lost node or link, and is needed for the paths
+     * memory that can be had, and the disk. Another attempt gets over a lost node or link or a full disk, and is needed for the paths
      * too, unless the coordinator could hold all states.
      */
     boolean endsAt(SearchMessage.Failure failure) {
@@ -228,7 +228,7 @@ final class AfterCount implements AutoCloseable {
                         && owners.haveAllRoom();
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && owners.haveAllRoom();
             case FORWARD_PATHS, BACKWARD_PATHS ->
-                failure.reason() == null
+                failure.reason() == null || failure.reason() == NoVerdictException.Reason.DISK_FULL
                         ? !failure.defect()
                                 && owners.fitInto(session.environment().memory().limitBytes())
                         : failure.reason() != NoVerdictException.Reason.CANCELLED;

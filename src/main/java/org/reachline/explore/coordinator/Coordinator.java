@@ -354,10 +354,9 @@ public final class Coordinator extends Actor {
         Optional<Crowding> roomier = roomOnOtherNodes();
         trace(goals, Long.MAX_VALUE, witnesses -> {
             Outcome outcome = outcome(shares, witnesses, found);
-            if (!(ownersSeekPaths
-                    && outcome.missingPaths() > 0
-                    && !tracesAreOverdue()
-                    && seeksPathsAgain(outcome, roomier))) {
+            if (ownersSeekPaths && outcome.missingPaths() > 0 && !tracesAreOverdue()) {
+                seekPathsAgain(outcome, roomier);
+            } else {
                 leave();
                 handle.complete(
                         outcome,
@@ -367,23 +366,23 @@ public final class Coordinator extends Actor {
         });
     }
 
-    /** Gives the owners more memory, or the disk, for the paths that are missing, in this attempt or the next. Returns whether there is more. */
-    private boolean seeksPathsAgain(Outcome lacking, Optional<Crowding> roomier) {
+    /**
+     * Gives the owners more memory, or the disk, for the paths that are missing. Once this attempt has no more, it fails: only the
+     * scheduler knows of other nodes, and of other tasks that hold memory. The job takes the interim outcome if no attempt follows.
+     */
+    private void seekPathsAgain(Outcome lacking, Optional<Crowding> roomier) {
+        handle.showInterim(lacking);
         if (roomier.isPresent() || spill.ranOutOfMemoryAfterCount()) {
             crowding = roomier.orElse(crowding);
             searching = true;
             tracing = null;
             restartWith(() -> recovery.findNewest(this::startFrom));
-            return true;
+        } else {
+            giveUp(new FailureWithWitnesses(
+                    NoVerdictException.Reason.OUT_OF_MEMORY,
+                    "out of memory in the search for traces",
+                    lacking.witnesses()));
         }
-        if (spill.hasAllMemory()) {
-            return false;
-        }
-        giveUp(new FailureWithWitnesses(
-                NoVerdictException.Reason.OUT_OF_MEMORY,
-                "out of memory in the search for traces",
-                lacking.witnesses()));
-        return true;
     }
 
     private boolean tracesAreOverdue() {

@@ -49,14 +49,13 @@ final class SpillPolicy {
         return spilling;
     }
 
-    /** Whether no further attempt would get more memory. */
-    boolean hasAllMemory() {
+    private boolean maySpill() {
         return allowed.getAsBoolean();
     }
 
     /** Takes note that memory ran out in the search, and returns whether to start again. */
     boolean ranOutOfMemory() {
-        if (spilling || !hasAllMemory()) {
+        if (spilling || !maySpill()) {
             return false;
         }
         spilling = true;
@@ -65,7 +64,7 @@ final class SpillPolicy {
 
     /** Does the same once all states are known, from the count or from a kept graph. */
     boolean ranOutOfMemoryAfterCount() {
-        if (fineness == FINEST || !(spilling || hasAllMemory())) {
+        if (fineness == FINEST || !(spilling || maySpill())) {
             return false;
         }
         fineness *= spilling ? FINER : 1;
@@ -92,7 +91,7 @@ final class SpillPolicy {
 
     /** Whether nothing is left that would give the searches backwards more room. */
     boolean isExhausted() {
-        return fineness == FINEST && hasAllMemory();
+        return fineness == FINEST && maySpill();
     }
 
     /** Begins with new workers. Returns their order, if they are to spill. */

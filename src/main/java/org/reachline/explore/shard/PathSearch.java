@@ -5,7 +5,7 @@ import org.reachline.model.task.Witness;
 
 /** Finds the paths to some goals that are known to be reachable, a slice at a time. One thread uses it at a time. */
 public interface PathSearch extends AutoCloseable {
-    /** Does a bounded amount of work, and returns whether more is left. A lack of room ends it, and costs only paths. */
+    /** Does a bounded amount of work, and returns whether more is left. A lack of memory ends it, and a full disk makes it throw. */
     boolean advance();
 
     /** Seeks further goals too, if it can do so now, and tells whether it does. */

@@ -111,6 +111,9 @@ final class BreadthFirstPaths implements PathSearch {
                 search();
             }
         } catch (NoVerdictException noRoom) {
+            if (noRoom.reason() == NoVerdictException.Reason.DISK_FULL) {
+                throw noRoom;
+            }
             wanted.clear();
         }
         return !wanted.isEmpty() || !met.isEmpty();

@@ -1,5 +1,7 @@
 package org.reachline.check.plan;
 
+import org.reachline.check.Failures;
+import org.reachline.check.TaskRun;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -209,20 +211,16 @@ final class GraphReuseTest {
     }
 
     @Test
-    void theKeptGraphsVerdictStandsIfThatSearchRunsOutOfMemory() {
+    void thatSearchAsksForMoreMemoryAndTheKeptGraphsVerdictStandsMeanwhile() {
         plan(Task.of(Models.parse(Models.PUSHER)), new MemoryPool(0));
         FakeExploration search = new FakeExploration(1);
         search.outcome().completeExceptionally(new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full"));
         try (Planner planner = new Planner(store, new MemoryPool(0), 0, 0)) {
-            Answer answer = planner.start(
-                            CanonicalTask.of(WITH_NEW_VIOLATION).bytes(),
-                            CheckOptions.DEFAULT,
-                            RunRole.SEARCH,
-                            LocalExplorer.group(1),
-                            _ -> search)
-                    .answer()
-                    .join();
+            TaskRun run = planner.start(CanonicalTask.of(WITH_NEW_VIOLATION).bytes(), CheckOptions.DEFAULT, RunRole.SEARCH, LocalExplorer.group(1), _ -> search);
+            Throwable failure = run.answer().handle((_, thrown) -> thrown).join();
 
+            assertThat(failure).as("the call for more memory").isNotNull().matches(Failures::isOutOfMemory);
+            Answer answer = run.answerDespite(failure).orElseThrow();
             assertThat(answer.outcome().witnesses())
                     .anyMatch(witness -> witness.goal().kind() == Goal.Kind.INVARIANT && witness.traceLeftOut());
         }

@@ -1,5 +1,9 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -54,10 +58,28 @@ class TraceMemoryTest {
         Exploration exploration = explore(true, true, false);
         Outcome known = exploration.interim().orElseThrow();
 
-        assertThat(exploration.outcome()).isDone();
+        assertThat(exploration.outcome()).as("the call for more memory").isCompletedExceptionally();
+        assertThat(exploration.outcome().exceptionNow()).matches(Failures::isOutOfMemory);
         assertThat(known.complete()).isTrue();
         assertThat(known.shares()).isEqualTo(PlainExplorer.explore(task).shares());
         assertThat(known.missingPaths()).isOne();
+    }
+
+    /** Smaller slices are no remedy for that, and other nodes are. */
+    @Test
+    void aDiskThatFillsDuringTheSearchBackwardsEndsTheAttempt() {
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / states, 1);
+        world.lastResort = true;
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(() -> exploration.interim().isPresent(), Duration.ofHours(1));
+        assertThat(exploration.outcome()).isNotDone();
+
+        world.node(world.peers.getFirst()).host.deliver(new Envelope("run", 1, SearchParty.COORDINATOR, SearchMessage.Failure.noVerdict(NoVerdictException.Reason.DISK_FULL, "full")));
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).as("the call for another disk").isCompletedExceptionally();
+        assertThat(exploration.outcome().exceptionNow()).matches(failure -> Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.reachline.explore.simulation;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.SearchMessage;
@@ -58,11 +60,38 @@ class TraceMemoryTest {
         Exploration exploration = explore(true, true, false);
         Outcome known = exploration.interim().orElseThrow();
 
-        assertThat(exploration.outcome()).as("the call for more memory").isCompletedExceptionally();
-        assertThat(exploration.outcome().exceptionNow()).matches(Failures::isOutOfMemory);
+        assertThat(exploration.outcome()).isDone();
         assertThat(known.complete()).isTrue();
         assertThat(known.shares()).isEqualTo(PlainExplorer.explore(task).shares());
         assertThat(known.missingPaths()).isOne();
+    }
+
+    @Test
+    void anAttemptOnDiskAsksForMoreMemoryIfAnotherTaskTakesItsOwnAfterEachCount() {
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / 4 / states, 1);
+        world.lastResort = true;
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        MemoryAccount otherTask = new MemoryAccount(world.node(world.peers.getFirst()).memory());
+        Set<Outcome> shown = Sets.newIdentityHashSet();
+
+        world.timeline.runUntil(
+                () -> {
+                    if (exploration.interim().filter(shown::add).isPresent()) {
+                        otherTask.take(otherTask.roomBytes());
+                    }
+                    if (exploration.progress().phase() == Progress.Phase.TRACING) {
+                        otherTask.take(otherTask.roomBytes());
+                    } else if (exploration.progress().phase() == Progress.Phase.PREPARING) {
+                        otherTask.close();
+                    }
+                    return exploration.outcome().isDone();
+                },
+                Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).as("the call for more memory").isCompletedExceptionally();
+        assertThat(exploration.outcome().exceptionNow()).hasMessage("out of memory in the search for traces");
+        assertThat(exploration.interim().orElseThrow().missingPaths()).isOne();
     }
 
     /** Smaller slices are no remedy for that, and other nodes are. */

@@ -202,16 +202,25 @@ final class Attempts {
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
             case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
+                if (!attempt.run.composes()) {
+                    attempt.run.task.searchFailed(reason);
+                }
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, cause, ending);
                     case OVER_BUDGET -> {
-                        if (shortages.wentToDiskTooSoon(attempt)) {
+                        if (shortages.wentToDiskTooSoon(attempt) || tracesCanHaveMoreNodes(attempt)) {
                             ranOutOfMemory(attempt, cause, ending);
                         } else {
                             finish(attempt, ending);
                         }
                     }
-                    case DISK_FULL -> ranOutOfDisk(attempt, cause, ending);
+                    case DISK_FULL -> {
+                        if (tracesCanHaveMoreNodes(attempt)) {
+                            ranOutOfMemory(attempt, cause, ending);
+                        } else {
+                            ranOutOfDisk(attempt, cause, ending);
+                        }
+                    }
                     case CANCELLED -> broke(attempt, FailureBudget.Failure.INTERRUPTED, cause, ending);
                     default -> finish(attempt, ending);
                 }
@@ -292,6 +301,14 @@ final class Attempts {
 
     void stopAll(AwaitedTask task, String how) {
         task.runs().forEach(run -> Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, how)));
+    }
+
+    /** Each further node takes a part of the states, in its memory or on its disk. */
+    private boolean tracesCanHaveMoreNodes(Attempt attempt) {
+        Run run = attempt.run;
+        return run.task.tracesLackRoom()
+                && run.mayTakeMoreNodes()
+                && attempt.occupancy().hosts().size() < run.roomyAmong(fleet.largestGroup()).size();
     }
 
     /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */

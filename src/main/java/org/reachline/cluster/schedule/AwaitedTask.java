@@ -59,6 +59,8 @@ final class AwaitedTask {
 
     private @Nullable Sightings sightings;
 
+    private boolean tracesLackRoom;
+
     AwaitedTask(TaskSpec spec, long nowMillis) {
         this.spec = spec;
         reviewedAtMillis = nowMillis;
@@ -67,6 +69,24 @@ final class AwaitedTask {
 
     String name() {
         return spec.run();
+    }
+
+    /** Returns the exact number of nodes that the user asked for, or 0. That number binds the count, and must cost no trace. */
+    int spread() {
+        return tracesLackRoom ? 0 : spec.options().spread();
+    }
+
+    /** Notes why an attempt of its search has ended. */
+    void searchFailed(NoVerdictException.Reason reason) {
+        tracesLackRoom |= LACKS_OF_ROOM.contains(reason)
+                && sightings != null
+                && sightings.interim() != null
+                && sightings.undecidedClaims() == 0;
+    }
+
+    /** Whether its search has lacked room after the states were counted and the claims judged. */
+    boolean tracesLackRoom() {
+        return tracesLackRoom;
     }
 
     /** Returns the job that its work is charged to. */

@@ -214,7 +214,8 @@ final class TaskAnswerer {
     private static boolean deservesMoreRoom(PlannedRun run, Answer known, Throwable failure) {
         return !run.role.composes()
                 && known.states() <= PlannedRun.MOST_STATES_EXPLORED_FOR_PATHS
-                && (Failures.isOutOfMemory(failure) || Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
+                && (Failures.isOutOfMemory(failure)
+                        || Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
     }
 
     private static Answer search(Task task, PlannedRun run) {

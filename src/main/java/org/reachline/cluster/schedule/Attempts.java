@@ -308,7 +308,8 @@ final class Attempts {
         Run run = attempt.run;
         return run.task.tracesLackRoom()
                 && run.mayTakeMoreNodes()
-                && attempt.occupancy().hosts().size() < run.roomyAmong(fleet.largestGroup()).size();
+                && attempt.occupancy().hosts().size()
+                        < run.roomyAmong(fleet.largestGroup()).size();
     }
 
     /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */

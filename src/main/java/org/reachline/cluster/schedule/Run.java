@@ -173,9 +173,9 @@ final class Run {
         return history.demand(task.payer().entry.job().owner(), task.confirmed, cores, cores, nowMillis);
     }
 
-    /** Returns the exact number of nodes that the user asked for, or 0. */
+    /** See {@link AwaitedTask#spread}. */
     int spread() {
-        return composes() ? 0 : task.spec.options().spread();
+        return composes() ? 0 : task.spread();
     }
 
     /** Returns as many of its {@link #spread} as are present and can hold its checkpoints. */

@@ -1,7 +1,5 @@
 package org.reachline.check.plan;
 
-import org.reachline.check.Failures;
-import org.reachline.check.TaskRun;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -29,9 +27,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Answer;
+import org.reachline.check.Failures;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.RunRole;
 import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
 import org.reachline.check.TaskSpaces;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
@@ -216,7 +216,12 @@ final class GraphReuseTest {
         FakeExploration search = new FakeExploration(1);
         search.outcome().completeExceptionally(new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full"));
         try (Planner planner = new Planner(store, new MemoryPool(0), 0, 0)) {
-            TaskRun run = planner.start(CanonicalTask.of(WITH_NEW_VIOLATION).bytes(), CheckOptions.DEFAULT, RunRole.SEARCH, LocalExplorer.group(1), _ -> search);
+            TaskRun run = planner.start(
+                    CanonicalTask.of(WITH_NEW_VIOLATION).bytes(),
+                    CheckOptions.DEFAULT,
+                    RunRole.SEARCH,
+                    LocalExplorer.group(1),
+                    _ -> search);
             Throwable failure = run.answer().handle((_, thrown) -> thrown).join();
 
             assertThat(failure).as("the call for more memory").isNotNull().matches(Failures::isOutOfMemory);

@@ -1,15 +1,11 @@
 package org.reachline.explore.simulation;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.message.SearchMessage;
-import org.reachline.explore.message.Envelope;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,12 +14,16 @@ import org.reachline.check.Failures;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.SearchLimits;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -72,7 +72,8 @@ class TraceMemoryTest {
         SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / 4 / states, 1);
         world.lastResort = true;
         Exploration exploration = world.startCalmly(world.peers, List.of());
-        MemoryAccount otherTask = new MemoryAccount(world.node(world.peers.getFirst()).memory());
+        MemoryAccount otherTask =
+                new MemoryAccount(world.node(world.peers.getFirst()).memory());
         Set<Outcome> shown = Sets.newIdentityHashSet();
 
         world.timeline.runUntil(
@@ -104,11 +105,18 @@ class TraceMemoryTest {
         world.timeline.runUntil(() -> exploration.interim().isPresent(), Duration.ofHours(1));
         assertThat(exploration.outcome()).isNotDone();
 
-        world.node(world.peers.getFirst()).host.deliver(new Envelope("run", 1, SearchParty.COORDINATOR, SearchMessage.Failure.noVerdict(NoVerdictException.Reason.DISK_FULL, "full")));
+        world.node(world.peers.getFirst())
+                .host
+                .deliver(new Envelope(
+                        "run",
+                        1,
+                        SearchParty.COORDINATOR,
+                        SearchMessage.Failure.noVerdict(NoVerdictException.Reason.DISK_FULL, "full")));
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
 
         assertThat(exploration.outcome()).as("the call for another disk").isCompletedExceptionally();
-        assertThat(exploration.outcome().exceptionNow()).matches(failure -> Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
+        assertThat(exploration.outcome().exceptionNow())
+                .matches(failure -> Failures.hasReason(failure, NoVerdictException.Reason.DISK_FULL));
     }
 
     @Test

@@ -34,6 +34,11 @@ public interface TaskRun {
         return Optional.empty();
     }
 
+    /** Returns the {@link #interim} answer if that lacks nothing but paths. */
+    default Optional<Answer> allButPaths() {
+        return interim().filter(soFar -> soFar.outcome().undecidedClaims() == 0 && soFar.outcome().knowsTimeLocks());
+    }
+
     /**
      * Returns the {@link #interim} answer, with the paths that came with the failure, if the run has only met a limit. After a
      * defect it cannot be trusted.

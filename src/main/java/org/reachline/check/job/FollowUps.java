@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -117,8 +118,21 @@ final class FollowUps {
 
     /** Takes the answers so far of the tasks that have their counts, and ends those. */
     void takeInterims(String cause) {
+        takeEarly(TaskRun::interim, cause);
+    }
+
+    /** Does the same for the tasks that seek only paths. */
+    void takeVerdicts() {
+        takeEarly(TaskRun::allButPaths, "");
+    }
+
+    boolean anySeeksOnlyPaths() {
+        return underWay.keySet().stream().anyMatch(run -> run.allButPaths().isPresent());
+    }
+
+    private void takeEarly(Function<TaskRun, Optional<Answer>> soFar, String cause) {
         for (TaskRun run : List.copyOf(underWay.keySet())) {
-            run.interim().ifPresent(answer -> {
+            soFar.apply(run).ifPresent(answer -> {
                 end(run, Optional.of(answer), () -> cause);
                 run.cancel();
             });

@@ -57,6 +57,9 @@ final class JobDriver implements Job {
     /** The tracing leaves this much of its time to the last replays. They have it however late a busy node begins them. */
     private static final Duration LEAST_FOR_REPLAYS = Duration.ofMillis(700);
 
+    /** So often within its time limit a job looks whether a search for traces holds up its further questions. */
+    private static final int LOOKS_PER_TIME_LIMIT = 20;
+
     private final JobLabel label;
     private final ParsedModel parsed;
     private final CheckOptions options;
@@ -77,6 +80,8 @@ final class JobDriver implements Job {
     private @Nullable Conclusion conclusion;
 
     private volatile @Nullable FollowUps followUps;
+
+    private @Nullable EarlyConclusion early;
 
     /** The result waits for it, so that whoever has the result finds the graph. */
     private CompletableFuture<Boolean> graphKept = CompletableFuture.completedFuture(true);
@@ -136,6 +141,7 @@ final class JobDriver implements Job {
         driver.step(() -> {});
         if (options.timeLimitMillis() > 0) {
             driver.limitTime(options.timeLimitMillis(), options.timeLimitError());
+            driver.lookPastTracesLater();
         }
         return driver;
     }
@@ -166,6 +172,35 @@ final class JobDriver implements Job {
                 }
             });
         });
+    }
+
+    private void lookPastTracesLater() {
+        JobTimer.start(runner, Math.ceilDiv(options.timeLimitMillis(), LOOKS_PER_TIME_LIMIT), result, () -> step(() -> {
+            if (!endQueued && !givingUp) {
+                lookPastTraces();
+                lookPastTracesLater();
+            }
+        }));
+    }
+
+    private void lookPastTraces() {
+        if (early != null) {
+            early.followUps().takeVerdicts();
+        } else if (followUps == null
+                ? underWay.all().stream().anyMatch(task -> task.run().allButPaths().isPresent())
+                : followUps.anySeeksOnlyPaths()) {
+            TaskPlan plan = agenda.copy();
+            underWay.all().forEach(task -> task.run().allButPaths().ifPresent(soFar -> plan.answered(task.part(), soFar)));
+            plan.confirmEntries();
+            plan.cover().ifPresent(answers -> {
+                Conclusion untraced = new Conclusion(parsed, properties, plan, answers);
+                early = new EarlyConclusion(untraced, followUpsOf(untraced));
+            });
+        }
+    }
+
+    private FollowUps followUpsOf(Conclusion asking) {
+        return new FollowUps(asking::nextQuestions, runner, options.forFollowUps(), this::step);
     }
 
     private static Duration timeForPaths(long limitMillis) {
@@ -211,6 +246,9 @@ final class JobDriver implements Job {
     }
 
     private void proceed() {
+        if (early != null && !finished) {
+            var _ = early.followUps().advance();
+        }
         if (followUps != null) {
             if (followUps.advance() && graphKept.isDone()) {
                 finish(complete());
@@ -243,7 +281,7 @@ final class JobDriver implements Job {
         if (followUps != null) {
             followUps.takeInterims(error);
             followUps.abandon(error);
-            finish(inTimeLeft(this::complete));
+            finish(completeDespite(error));
             return;
         }
 
@@ -305,7 +343,7 @@ final class JobDriver implements Job {
                         .orElse(false)) {
             requireNonNull(conclusion).addPaths(findings);
             requireNonNull(followUps).abandon(error);
-            return inTimeLeft(this::complete);
+            return completeDespite(error);
         }
         List<Counterexample> found =
                 List.copyOf(inTimeLeft(() -> agenda.counterexamples(findings)).values());
@@ -346,7 +384,7 @@ final class JobDriver implements Job {
     private void conclude(List<PartAnswer> answers) {
         underWay.dropAll();
         conclusion = new Conclusion(parsed, properties, agenda, answers);
-        followUps = new FollowUps(conclusion::nextQuestions, runner, options.forFollowUps(), this::step);
+        followUps = followUpsOf(conclusion);
         if (options.keepGraph()) {
             graphKept = runner.keepGraph(
                     parsed.model(),
@@ -358,7 +396,13 @@ final class JobDriver implements Job {
         }
     }
 
-    private Result complete() {
+    private Result completeDespite(String error) {
+        Result.Complete late = inTimeLeft(this::complete);
+        EarlyConclusion untraced = early;
+        return untraced == null ? late : inTimeLeft(() -> untraced.improve(late, error, agenda.findings(), label, work));
+    }
+
+    private Result.Complete complete() {
         return requireNonNull(conclusion)
                 .result(label, work.plus(requireNonNull(followUps).work()));
     }
@@ -447,6 +491,9 @@ final class JobDriver implements Job {
     private void finish(Result last) {
         if (followUps != null) {
             followUps.cancel();
+        }
+        if (early != null) {
+            early.followUps().cancel();
         }
         underWay.dropAll();
         finished = true;

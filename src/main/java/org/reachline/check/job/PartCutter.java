@@ -43,6 +43,13 @@ final class PartCutter {
         standstills = new StandstillSearch(model, interpreter);
     }
 
+    /** Does without the same questions as another cutter of its model. */
+    void continueFrom(PartCutter other) {
+        undecided.addAll(other.undecided);
+        withoutStandstills.addAll(other.withoutStandstills);
+        withoutOwnClaims.addAll(other.withoutOwnClaims);
+    }
+
     ModelPart cut(Set<Integer> entries) {
         return ModelPart.cut(
                 model,

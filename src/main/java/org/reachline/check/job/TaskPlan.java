@@ -39,6 +39,7 @@ final class TaskPlan {
     private static final int MAX_TASKS_UNDER_WAY = 1024;
 
     private final Model model;
+    private final List<Claim> asked;
     private final PartClaims claims;
     private final boolean isQuery;
     /** The agenda whose task ran out of memory, if this one counts the model without its claims. */
@@ -75,6 +76,7 @@ final class TaskPlan {
     private TaskPlan(
             BuiltInProperties properties, List<Claim> claims, TraceBudget traces, @Nullable TaskPlan withClaims) {
         this.withClaims = withClaims;
+        asked = claims;
         isQuery = claims.stream().anyMatch(Claim.Count.class::isInstance);
         this.traces = traces;
         this.properties = properties;
@@ -86,6 +88,15 @@ final class TaskPlan {
         confirmations = new Confirmations(model, groups, interpreter, traces);
         possible = new PossibleEntries(groups, confirmations);
         unfinished = new LinkedHashSet<>(possible.byGroup().keySet());
+    }
+
+    /** Returns an agenda with the same answers, which can take others without changing this one. */
+    TaskPlan copy() {
+        TaskPlan copy = new TaskPlan(properties, asked, traces.another(), withClaims);
+        copy.whyClaimsAreUndecided = whyClaimsAreUndecided;
+        copy.cutter.continueFrom(cutter);
+        answers.values().forEach(copy::add);
+        return copy;
     }
 
     boolean isPlannedEnd(Goal goal) {

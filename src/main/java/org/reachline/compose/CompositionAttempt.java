@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.model.task.WaitingClaims;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -40,7 +41,6 @@ final class CompositionAttempt {
 
     private final Workshop workshop;
     private final Meter meter;
-    private final Set<Integer> begunClaims = new HashSet<>();
     private boolean judged;
     private @Nullable Reachability searching;
     private @Nullable SymbolicTask running;
@@ -124,18 +124,11 @@ final class CompositionAttempt {
         return judged;
     }
 
-    /** Returns the claims that have given way and are still undecided, apart from the one at hand. */
-    WaitingClaims waitingClaims() {
-        if (judging == null || interim == null) {
-            return WaitingClaims.NONE;
-        }
-        int atHand = judging.number() - 1;
-        List<Verdict> verdicts = interim.get().verdicts();
-        return new WaitingClaims(
-                begunClaims.stream()
-                        .filter(claim -> claim != atHand && verdicts.get(claim).equals(Verdict.UNDECIDED))
-                        .collect(Collectors.toUnmodifiableSet()),
-                verdicts);
+    /** Returns the claims that wait behind the one at hand, given the sharing that it has run with. */
+    Optional<WaitingClaims> waitingClaims(ClaimSharing sharing) {
+        return judging == null || interim == null
+                ? Optional.empty()
+                : WaitingClaims.behind(judging, interim.get().verdicts(), sharing);
     }
 
     /** Whether it has failed in a search for a path. */
@@ -189,7 +182,6 @@ final class CompositionAttempt {
                 @Override
                 public void judging(ClaimAtHand claim, List<Verdict> soFar) {
                     judging = claim;
-                    begunClaims.add(claim.number() - 1);
                     show(counted, soFar, untracedLocks);
                 }
 

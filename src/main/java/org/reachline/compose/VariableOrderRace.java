@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import java.util.Optional;
+import org.reachline.model.task.WaitingClaims;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -60,7 +62,7 @@ final class VariableOrderRace {
     private long statesKnown;
     private boolean polling;
     private boolean begun;
-    private WaitingClaims waiting = WaitingClaims.NONE;
+    private Optional<WaitingClaims> waiting = Optional.empty();
     private @Nullable Composition challengersOutcome;
 
     /** Unwinds an attempt that is no longer wanted. */
@@ -106,11 +108,8 @@ final class VariableOrderRace {
             } catch (Dismissed _) {
                 won = challengersOutcome;
             } catch (NoVerdictException failure) {
-                for (int tries = waiting.indexes().size();
-                        tries > 0 && !waiting.indexes().isEmpty();
-                        tries--) {
-                    waiting = NoVerdictException.unlessOverBudget(this::judgeWaiting)
-                            .orElse(WaitingClaims.NONE);
+                while (waiting.isPresent()) {
+                    waiting = NoVerdictException.unlessOverBudget(() -> judge(waiting.orElseThrow())).flatMap(rest -> rest);
                 }
                 throw failure;
             }
@@ -148,7 +147,7 @@ final class VariableOrderRace {
             } else if (attempt.failedInEarlyTimeLocks()) {
                 tuning = tuning.withTimeLocksLast();
             } else {
-                waiting = attempt.waitingClaims();
+                waiting = attempt.waitingClaims(scaledSharing());
                 throw failure;
             }
             workshop = new Workshop(workshop.spaces(), workshop.pools(), tuning);
@@ -157,10 +156,10 @@ final class VariableOrderRace {
     }
 
     /**
-     * Shows the verdicts of the claims that gave way to one that then lacked memory, from sets that are made again. Returns those that
+     * Shows the verdicts of the claims that waited behind one that lacked memory, from sets that are made again. Returns those that
      * still wait if one of them lacks memory too.
      */
-    private WaitingClaims judgeWaiting() {
+    private Optional<WaitingClaims> judge(WaitingClaims claims) {
         CompositionAttempt attempt = new CompositionAttempt(workshop, own -> {
             report(own);
             if (own.hasJudged()) {
@@ -169,16 +168,16 @@ final class VariableOrderRace {
         });
         try {
             Composition partial = attempt.run(
-                    task, meter -> layouts.build(favourite, meter, (_, _) -> {}), new Restoration(known), waiting);
+                    task, meter -> layouts.build(favourite, meter, (_, _) -> {}), new Restoration(known), claims);
             budget.interim(ofWholeTask(partial.outcome()), List.copyOf(components));
-            return WaitingClaims.NONE;
+            return Optional.empty();
         } catch (Dismissed _) {
-            return WaitingClaims.NONE;
+            return Optional.empty();
         } catch (NoVerdictException failure) {
             if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;
             }
-            return attempt.waitingClaims();
+            return attempt.waitingClaims(claims);
         }
     }
 

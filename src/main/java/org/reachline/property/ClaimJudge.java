@@ -178,8 +178,9 @@ public final class ClaimJudge {
     }
 
     /** Takes the claims of one property. */
-    private void judge(List<Integer> claims, Predicate<Verdict> mayTrace) {
-        if (claims.stream().allMatch(observer.sharing()::isSettled)) {
+    private void judge(List<Integer> ofProperty, Predicate<Verdict> mayTrace) {
+        List<Integer> claims = ofProperty.stream().filter(claim -> !observer.sharing().isSettled(claim)).toList();
+        if (claims.isEmpty()) {
             return;
         }
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet, homes);

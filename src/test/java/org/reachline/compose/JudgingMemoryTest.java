@@ -38,7 +38,6 @@ final class JudgingMemoryTest {
     }
 
     @Test
-    @KnownIssue(because = "no further claim is begun after a lack of memory", failsWith = "[the later claim holds]")
     void aClaimThatComesAfterOneThatLacksMemoryIsJudged() {
         assertThat(lastVerdictsShown(TOO_LARGE + QUICK).getLast().holds())
                 .as("the later claim holds")

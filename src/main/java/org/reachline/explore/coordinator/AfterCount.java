@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Optional;
+import org.reachline.model.task.WaitingClaims;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +46,7 @@ final class AfterCount implements AutoCloseable {
     private Stage stage = Stage.CLAIMS;
     private List<Verdict> verdicts = List.of();
     private @Nullable List<Witness> timeLocks;
+    private @Nullable ClaimAtHand atHand;
     private long backwardFromNanos;
 
     /** @param timeLocks is null if they are not known */
@@ -114,6 +117,7 @@ final class AfterCount implements AutoCloseable {
         @Override
         public void judging(ClaimAtHand claim, List<Verdict> soFar) {
             handle.showJudging(claim);
+            atHand = claim;
             verdicts = soFar;
             if (begun++ % Math.ceilDiv(soFar.size(), MOST_SHOWINGS) == 0) {
                 showInterim(timeLocks);
@@ -206,6 +210,11 @@ final class AfterCount implements AutoCloseable {
     /** Hears of the answer to every wave. */
     void record(WaveReport status) {
         owners.record(status);
+    }
+
+    /** Returns the claims that wait behind the one at hand. */
+    Optional<WaitingClaims> waitingClaims() {
+        return atHand == null ? Optional.empty() : WaitingClaims.behind(atHand, verdicts, handle.sharing());
     }
 
     /** Whether the answer cannot do without the work at hand. */

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.model.task.WaitingClaims;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +83,9 @@ public final class Coordinator extends Actor {
     private @Nullable Tracing tracing;
 
     private @Nullable NoVerdictException noVerdict;
+
+    /** Why a claim was passed over. The attempt fails with it once the others are judged. */
+    private @Nullable NoVerdictException lackOfClaim;
 
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
     private record Tracing(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {}
@@ -354,7 +358,10 @@ public final class Coordinator extends Actor {
         Optional<Crowding> roomier = roomOnOtherNodes();
         trace(goals, Long.MAX_VALUE, witnesses -> {
             Outcome outcome = outcome(shares, witnesses, found);
-            if (ownersSeekPaths && outcome.missingPaths() > 0 && !tracesAreOverdue()) {
+            if (complete && lackOfClaim != null) {
+                handle.showInterim(outcome);
+                giveUp(lackOfClaim);
+            } else if (ownersSeekPaths && outcome.missingPaths() > 0 && !tracesAreOverdue()) {
                 seekPathsAgain(outcome, roomier);
             } else {
                 leave();
@@ -433,7 +440,7 @@ public final class Coordinator extends Actor {
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
         if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
                 && failure.sender() != SearchParty.COORDINATOR
-                && findsMoreMemory()) {
+                && (findsMoreMemory() || passesOverClaim(limit))) {
             restartWith(() -> recovery.findNewest(this::startFrom));
             return;
         }
@@ -481,6 +488,16 @@ public final class Coordinator extends Actor {
         return (afterCount == null && kept.graph().isEmpty())
                 ? spill.ranOutOfMemory()
                 : spill.ranOutOfMemoryAfterCount();
+    }
+
+    /** No more room can be had for the claim at hand. Returns whether others wait, for which the states should be counted again. */
+    private boolean passesOverClaim(NoVerdictException lack) {
+        Optional<WaitingClaims> waiting = afterCount == null || !spill.isExhausted() ? Optional.empty() : afterCount.waitingClaims();
+        waiting.ifPresent(claims -> {
+            handle.shareClaims(claims);
+            lackOfClaim = lack;
+        });
+        return waiting.isPresent();
     }
 
     private Optional<Crowding> roomOnOtherNodes() {

@@ -122,6 +122,17 @@ final class PropertiesOnDiskTest {
                 .isEmpty();
     }
 
+    /** By its form the last property is the dearest, so it is judged after the long wait. */
+    @Test
+    void aPropertyIsJudgedThoughAnEarlierOneFitsNowhere() {
+        Result.Complete result = check(
+                8 << 20,
+                new ExtremePair(Way.SWITCHES, 300, Way.TIMER, 40).text(0) + "\nproperty small : AF AF AF AF AF (clock.a or clock.b)");
+
+        assertThat(result.undecided()).isNotEmpty();
+        assertThat(result.properties()).anyMatch(property -> property.name().equals("small") && property.holds());
+    }
+
     private Result.Complete checkLongWaitBeside(int switches) {
         return check(8 << 20, new ExtremePair(Way.SWITCHES, switches, Way.TIMER, 40).text(0));
     }

@@ -83,6 +83,9 @@ final class JobDriver implements Job {
 
     private @Nullable EarlyConclusion early;
 
+    /** Is null unless the job is about to stop or to fail. */
+    private @Nullable FollowUps lastRoutes;
+
     /** The result waits for it, so that whoever has the result finds the graph. */
     private CompletableFuture<Boolean> graphKept = CompletableFuture.completedFuture(true);
 
@@ -194,13 +197,13 @@ final class JobDriver implements Job {
             plan.confirmEntries();
             plan.cover().ifPresent(answers -> {
                 Conclusion untraced = new Conclusion(parsed, properties, plan, answers);
-                early = new EarlyConclusion(untraced, followUpsOf(untraced));
+                early = new EarlyConclusion(untraced, ask(untraced::nextQuestions));
             });
         }
     }
 
-    private FollowUps followUpsOf(Conclusion asking) {
-        return new FollowUps(asking::nextQuestions, runner, options.forFollowUps(), this::step);
+    private FollowUps ask(Supplier<List<FollowUps.Question>> rounds) {
+        return new FollowUps(rounds, runner, options.forFollowUps(), this::step);
     }
 
     private static Duration timeForPaths(long limitMillis) {
@@ -261,15 +264,30 @@ final class JobDriver implements Job {
         Optional<String> error = agenda.error(stuck);
         Optional<List<PartAnswer>> cover = stuck ? agenda.cover() : Optional.empty();
         if (!findings.isEmpty()) {
-            finish(stopped(findings));
+            underWay.dropAll();
+            if (hasSoughtRoutesTo(List.of(stopAmong(findings)))) {
+                finish(stopped(findings));
+            }
         } else if (error.isPresent()) {
-            giveUp(error.orElseThrow(), timeForPaths(0));
+            if (hasSoughtRoutesTo(agenda.findings().stream().filter(found -> !properties.mayBeNoFinding(found.goal())).toList())) {
+                giveUp(error.orElseThrow(), timeForPaths(0));
+            }
         } else if (cover.isPresent()) {
             conclude(cover.orElseThrow());
             proceed();
         } else {
             underWay.pursue(items, entries -> launch(agenda.cutter().cut(entries)));
         }
+    }
+
+    /** Asks again for the paths to exits that were crowded out on the way to some findings. Returns whether that is over. */
+    private boolean hasSoughtRoutesTo(List<Witness> findings) {
+        if (lastRoutes == null) {
+            CrowdedPaths crowded = new CrowdedPaths(agenda, agenda.completeAnswers());
+            List<Integer> entries = Lists.transform(findings, Witness::entry);
+            lastRoutes = ask(() -> crowded.questionsForRoutesTo(entries));
+        }
+        return lastRoutes.advance();
     }
 
     /** Ends the tasks under way, and then the job, once the paths to what they had met are found or out of time. */
@@ -325,9 +343,13 @@ final class JobDriver implements Job {
         }
     }
 
-    /** Stops at the first finding that has its path, if any has. */
+    /** Returns the first finding that has its path, if any has. */
+    private static Witness stopAmong(List<Witness> findings) {
+        return Collections.min(findings, Comparator.comparing(Witness::traceLeftOut));
+    }
+
     private Result stopped(List<Witness> findings) {
-        Witness finding = Collections.min(findings, Comparator.comparing(Witness::traceLeftOut));
+        Witness finding = stopAmong(findings);
         Counterexample found = requireNonNull(Iterables.getOnlyElement(
                 agenda.counterexamples(List.of(finding)).values()));
         return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
@@ -384,7 +406,7 @@ final class JobDriver implements Job {
     private void conclude(List<PartAnswer> answers) {
         underWay.dropAll();
         conclusion = new Conclusion(parsed, properties, agenda, answers);
-        followUps = followUpsOf(conclusion);
+        followUps = ask(conclusion::nextQuestions);
         if (options.keepGraph()) {
             graphKept = runner.keepGraph(
                     parsed.model(),
@@ -494,6 +516,9 @@ final class JobDriver implements Job {
         }
         if (early != null) {
             early.followUps().cancel();
+        }
+        if (lastRoutes != null) {
+            lastRoutes.cancel();
         }
         underWay.dropAll();
         finished = true;

@@ -241,6 +241,10 @@ final class TaskPlan {
                 : Optional.empty();
     }
 
+    List<PartAnswer> completeAnswers() {
+        return answers.values().stream().filter(PartAnswer::complete).toList();
+    }
+
     /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
     List<Item> plan() {
         possible.ruleOutExits();

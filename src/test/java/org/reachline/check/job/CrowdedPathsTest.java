@@ -58,7 +58,6 @@ final class CrowdedPathsTest {
     }
 
     @Test
-    @KnownIssue(because = "a job that stops asks for no path again", failsWith = "[the trace of the stopped job]")
     void soDoesAJobThatStops() {
         CheckOptions failFast = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, true, 5_000);
 
@@ -67,6 +66,18 @@ final class CrowdedPathsTest {
         assertThat(((Result.Stopped) result).counterexample().trace())
                 .as("the trace of the stopped job")
                 .hasSize(93);
+    }
+
+    @Test
+    void soDoesAJobThatFails() {
+        String endless = """
+                module Heap { place p  transition grow : -> p }
+                configuration D { instance h : Heap }  switch toD : C -> D
+                """;
+
+        Result result = check(Models.sources(LINE.formatted(INVARIANT) + endless), CheckOptions.DEFAULT, new ScriptedRunner(0));
+
+        assertThat(((Result.Unanswered) result).counterexamples().getFirst().trace()).hasSize(93);
     }
 
     @Test
@@ -93,7 +104,10 @@ final class CrowdedPathsTest {
     }
 
     private static Result check(Sources sources, CheckOptions options) {
-        ScriptedRunner runner = new ScriptedRunner(0, ExchangedClaimsTest::judged);
+        return check(sources, options, new ScriptedRunner(0, ExchangedClaimsTest::judged));
+    }
+
+    private static Result check(Sources sources, CheckOptions options, ScriptedRunner runner) {
         Job job = JobDriver.start(
                 JobLabel.of("line", "1", Duration.ZERO),
                 ModelReader.parse(sources),

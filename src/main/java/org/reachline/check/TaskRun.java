@@ -36,7 +36,9 @@ public interface TaskRun {
 
     /** Returns the {@link #interim} answer if that lacks nothing but paths. */
     default Optional<Answer> allButPaths() {
-        return interim().filter(soFar -> soFar.outcome().undecidedClaims() == 0 && soFar.outcome().knowsTimeLocks());
+        return interim()
+                .filter(soFar -> soFar.outcome().undecidedClaims() == 0
+                        && soFar.outcome().knowsTimeLocks());
     }
 
     /**

@@ -1,21 +1,17 @@
 package org.reachline.compose;
 
-import org.reachline.model.task.WaitingClaims;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -27,6 +23,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
+import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;

@@ -1,12 +1,11 @@
 package org.reachline.compose;
 
-import java.util.Optional;
-import org.reachline.model.task.WaitingClaims;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.TimeScale;
 import org.reachline.model.task.Verdict;
+import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
@@ -109,7 +109,8 @@ final class VariableOrderRace {
                 won = challengersOutcome;
             } catch (NoVerdictException failure) {
                 while (waiting.isPresent()) {
-                    waiting = NoVerdictException.unlessOverBudget(() -> judge(waiting.orElseThrow())).flatMap(rest -> rest);
+                    waiting = NoVerdictException.unlessOverBudget(() -> judge(waiting.orElseThrow()))
+                            .flatMap(rest -> rest);
                 }
                 throw failure;
             }

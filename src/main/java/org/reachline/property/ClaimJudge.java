@@ -179,7 +179,9 @@ public final class ClaimJudge {
 
     /** Takes the claims of one property. */
     private void judge(List<Integer> ofProperty, Predicate<Verdict> mayTrace) {
-        List<Integer> claims = ofProperty.stream().filter(claim -> !observer.sharing().isSettled(claim)).toList();
+        List<Integer> claims = ofProperty.stream()
+                .filter(claim -> !observer.sharing().isSettled(claim))
+                .toList();
         if (claims.isEmpty()) {
             return;
         }

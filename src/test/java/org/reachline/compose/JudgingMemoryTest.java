@@ -17,7 +17,6 @@ import org.reachline.model.task.Verdict;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 final class JudgingMemoryTest {

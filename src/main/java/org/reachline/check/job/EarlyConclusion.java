@@ -1,8 +1,7 @@
 package org.reachline.check.job;
 
-import java.util.Map;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.reachline.check.Result;

@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;

@@ -178,22 +178,28 @@ final class JobDriver implements Job {
     }
 
     private void lookPastTracesLater() {
-        JobTimer.start(runner, Math.ceilDiv(options.timeLimitMillis(), LOOKS_PER_TIME_LIMIT), result, () -> step(() -> {
-            if (!endQueued && !givingUp) {
-                lookPastTraces();
-                lookPastTracesLater();
-            }
-        }));
+        JobTimer.start(
+                runner,
+                Math.ceilDiv(options.timeLimitMillis(), LOOKS_PER_TIME_LIMIT),
+                result,
+                () -> step(() -> {
+                    if (!endQueued && !givingUp) {
+                        lookPastTraces();
+                        lookPastTracesLater();
+                    }
+                }));
     }
 
     private void lookPastTraces() {
         if (early != null) {
             early.followUps().takeVerdicts();
         } else if (followUps == null
-                ? underWay.all().stream().anyMatch(task -> task.run().allButPaths().isPresent())
+                ? underWay.all().stream()
+                        .anyMatch(task -> task.run().allButPaths().isPresent())
                 : followUps.anySeeksOnlyPaths()) {
             TaskPlan plan = agenda.copy();
-            underWay.all().forEach(task -> task.run().allButPaths().ifPresent(soFar -> plan.answered(task.part(), soFar)));
+            underWay.all()
+                    .forEach(task -> task.run().allButPaths().ifPresent(soFar -> plan.answered(task.part(), soFar)));
             plan.confirmEntries();
             plan.cover().ifPresent(answers -> {
                 Conclusion untraced = new Conclusion(parsed, properties, plan, answers);
@@ -269,7 +275,9 @@ final class JobDriver implements Job {
                 finish(stopped(findings));
             }
         } else if (error.isPresent()) {
-            if (hasSoughtRoutesTo(agenda.findings().stream().filter(found -> !properties.mayBeNoFinding(found.goal())).toList())) {
+            if (hasSoughtRoutesTo(agenda.findings().stream()
+                    .filter(found -> !properties.mayBeNoFinding(found.goal()))
+                    .toList())) {
                 giveUp(error.orElseThrow(), timeForPaths(0));
             }
         } else if (cover.isPresent()) {
@@ -421,7 +429,9 @@ final class JobDriver implements Job {
     private Result completeDespite(String error) {
         Result.Complete late = inTimeLeft(this::complete);
         EarlyConclusion untraced = early;
-        return untraced == null ? late : inTimeLeft(() -> untraced.improve(late, error, agenda.findings(), label, work));
+        return untraced == null
+                ? late
+                : inTimeLeft(() -> untraced.improve(late, error, agenda.findings(), label, work));
     }
 
     private Result.Complete complete() {

@@ -168,7 +168,8 @@ record PropertyVerdicts(
 
     private PropertyResult failureAt(Goal goal, Location location, String message) {
         Counterexample path = requireNonNull(found.get(goal));
-        return PropertyResult.failure(requireNonNull(path.property()), path, path.configuration(), location, message);
+        return PropertyResult.failure(
+                requireNonNull(path.property()), path, requireNonNull(path.configuration()), location, message);
     }
 
     private boolean isEntered(int configuration) {

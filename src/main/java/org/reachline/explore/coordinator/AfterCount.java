@@ -1,8 +1,7 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Optional;
-import org.reachline.model.task.WaitingClaims;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +13,7 @@ import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
+import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Coroutine;
 import org.reachline.platform.failure.NoVerdictException;
@@ -237,7 +237,7 @@ final class AfterCount implements AutoCloseable {
                         && owners.haveAllRoom();
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && owners.haveAllRoom();
             case FORWARD_PATHS, BACKWARD_PATHS ->
-                failure.reason() == null || failure.reason() == NoVerdictException.Reason.DISK_FULL
+                (failure.reason() == null || failure.reason() == NoVerdictException.Reason.DISK_FULL)
                         ? !failure.defect()
                                 && owners.fitInto(session.environment().memory().limitBytes())
                         : failure.reason() != NoVerdictException.Reason.CANCELLED;

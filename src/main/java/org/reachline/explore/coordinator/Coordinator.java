@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.model.task.WaitingClaims;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +32,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
+import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
@@ -492,7 +492,8 @@ public final class Coordinator extends Actor {
 
     /** No more room can be had for the claim at hand. Returns whether others wait, for which the states should be counted again. */
     private boolean passesOverClaim(NoVerdictException lack) {
-        Optional<WaitingClaims> waiting = afterCount == null || !spill.isExhausted() ? Optional.empty() : afterCount.waitingClaims();
+        Optional<WaitingClaims> waiting =
+                afterCount == null || !spill.isExhausted() ? Optional.empty() : afterCount.waitingClaims();
         waiting.ifPresent(claims -> {
             handle.shareClaims(claims);
             lackOfClaim = lack;

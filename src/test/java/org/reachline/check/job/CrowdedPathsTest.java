@@ -14,7 +14,6 @@ import org.reachline.check.ScriptedRunner;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Jobs whose traces may have 100 moves, so that the path to the exit to B leaves no room for that to C. */
@@ -75,9 +74,11 @@ final class CrowdedPathsTest {
                 configuration D { instance h : Heap }  switch toD : C -> D
                 """;
 
-        Result result = check(Models.sources(LINE.formatted(INVARIANT) + endless), CheckOptions.DEFAULT, new ScriptedRunner(0));
+        Result result =
+                check(Models.sources(LINE.formatted(INVARIANT) + endless), CheckOptions.DEFAULT, new ScriptedRunner(0));
 
-        assertThat(((Result.Unanswered) result).counterexamples().getFirst().trace()).hasSize(93);
+        assertThat(((Result.Unanswered) result).counterexamples().getFirst().trace())
+                .hasSize(93);
     }
 
     @Test

@@ -1,9 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.model.language.ParsedModel;
-import org.reachline.testing.Models;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.canonical.CanonicalTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -20,9 +16,13 @@ import org.reachline.check.Result;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Witness;
+import org.reachline.testing.Models;
 
 final class EarlyConclusionTest {
     private static final long LIMIT_MILLIS = 2_000;
@@ -45,13 +45,15 @@ final class EarlyConclusionTest {
         CheckOptions limited =
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, LIMIT_MILLIS, false);
 
-        Result.Complete result = (Result.Complete) JobDriver.start(
-                        JobLabel.of("line", "1", Duration.ZERO), parsed, limited, runner, runner::inNoTime)
-                .result()
-                .join();
+        Result.Complete result = (Result.Complete)
+                JobDriver.start(JobLabel.of("line", "1", Duration.ZERO), parsed, limited, runner, runner::inNoTime)
+                        .result()
+                        .join();
 
         assertThat(result.undecided()).isEmpty();
-        assertThat(result.failedProperties()).extracting(PropertyResult::name).containsExactly("no_event_lost", "stroke");
+        assertThat(result.failedProperties())
+                .extracting(PropertyResult::name)
+                .containsExactly("no_event_lost", "stroke");
         assertThat(runner.runs).allMatch(run -> run.answer().isDone());
     }
 
@@ -65,9 +67,11 @@ final class EarlyConclusionTest {
         @Override
         public TaskRun start(byte[] task, CheckOptions options) {
             Outcome whole = ExchangedClaimsTest.judged(CanonicalTask.decode(task));
-            List<Witness> untraced = Witness.notYetTraced(whole.witnesses().stream().map(Witness::goal).toList());
+            List<Witness> untraced = Witness.notYetTraced(
+                    whole.witnesses().stream().map(Witness::goal).toList());
             Outcome soFar = new Outcome(true, whole.shares(), untraced, whole.work(), whole.verdicts(), true);
-            runs.add(new TracingRun(new CompletableFuture<>(), Optional.of(new Answer(soFar, Source.EXPLORED, List.of()))));
+            runs.add(new TracingRun(
+                    new CompletableFuture<>(), Optional.of(new Answer(soFar, Source.EXPLORED, List.of()))));
             return runs.getLast();
         }
 

@@ -127,7 +127,8 @@ final class PropertiesOnDiskTest {
     void aPropertyIsJudgedThoughAnEarlierOneFitsNowhere() {
         Result.Complete result = check(
                 8 << 20,
-                new ExtremePair(Way.SWITCHES, 300, Way.TIMER, 40).text(0) + "\nproperty small : AF AF AF AF AF (clock.a or clock.b)");
+                new ExtremePair(Way.SWITCHES, 300, Way.TIMER, 40).text(0)
+                        + "\nproperty small : AF AF AF AF AF (clock.a or clock.b)");
 
         assertThat(result.undecided()).isNotEmpty();
         assertThat(result.properties()).anyMatch(property -> property.name().equals("small") && property.holds());

@@ -1,6 +1,6 @@
 # Three seeds of the simulation need over an hour to judge
 
-Found by a model that ran further seeds of `SimulationTest`. **Still open.** Their answers are right.
+Found by a model that ran further seeds of `SimulationTest`. Their answers are right.
 
 Seeds 100148, 100161 and 100317 draw a credit of 8 or 16 bytes, so a worker sends one batch for each poll. A node has 8 MiB.
 
@@ -13,7 +13,22 @@ Seeds 100148, 100161 and 100317 draw a credit of 8 or 16 bytes, so a worker send
 
 Polling at once when the credit is spent was built, did not suffice, and was dropped. A least credit would change only the simulation, and so would hide the failure.
 
-**Test:** `SimulationTest.judgingEndsWithinTheHourOnLittleCredit`, expected to fail.
+**Fix:** Three waits of the searches backwards are gone. The count is unchanged.
+
+| Simulated minutes, each with those above | 100148 | 100161 | 100317 |
+|---|---|---|---|
+| Before | Over 60 | Over 60 | 57 |
+| A poll that grants nothing leaves a worker the credit that it has | Over 60 | 60 | 47 |
+| A worker may send as many bytes as it takes in | Over 60 | 46 | 28 |
+| An owner on disk works on while less than 4 MiB wait to leave. One batch used to stop it. | 56 | | |
+
+These were measured with the first two rules in the count too. That changed every seeded run, and the race in `LostOwnerTest`, for no need, so only judging has them.
+
+**What failed:** Taking in all batches at once, remembering `mayStepForEver`, and sending only rows that had ceased to grow gained little or nothing.
+
+**Cost:** The most that can be in flight is the same. Speed on real nodes was not measured.
+
+**Test:** `SimulationTest.judgingEndsWithinTheHourOnLittleCredit`, which was an expected failure.
 
 ## Demands that had been eased
 

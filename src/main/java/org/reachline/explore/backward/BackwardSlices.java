@@ -279,7 +279,7 @@ public final class BackwardSlices extends CountedShards {
 
     @Override
     public boolean outgoingIsLarge() {
-        return post.hasOutgoingBatches();
+        return post.outgoingIsLarge();
     }
 
     @Override

@@ -53,6 +53,7 @@ final class SlicePost implements Post {
     private int slices;
     private long heldBytes;
     private long waiting;
+    private long outgoingBytes;
 
     /** A batch, whose content is taken once. */
     private record Waiting(int address, Supplier<byte[]> content) {}
@@ -133,6 +134,7 @@ final class SlicePost implements Post {
             waiting++;
         } else {
             outgoing.add(kept);
+            outgoingBytes += Integer.BYTES + batch.length;
         }
     }
 
@@ -205,7 +207,12 @@ final class SlicePost implements Post {
         return hasOutgoingBatches() || (stored.owners() > 1 && hasLooseLetters());
     }
 
-    boolean hasOutgoingBatches() {
+    /** Less than one drain is no reason to stop work, since batches can wait on disk. */
+    boolean outgoingIsLarge() {
+        return outgoingBytes >= MOST_BYTES_PER_DRAIN;
+    }
+
+    private boolean hasOutgoingBatches() {
         return !outgoing.isEmpty();
     }
 
@@ -218,6 +225,7 @@ final class SlicePost implements Post {
                     Ints.toByteArray(next.address() / stored.owners()),
                     next.content().get());
             bytes += batch.length;
+            outgoingBytes -= batch.length;
             outlet.send(next.address() % stored.owners(), batch);
         }
     }

@@ -14,6 +14,7 @@ import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.Lending;
 import org.reachline.explore.shard.Shards;
 
@@ -102,7 +103,7 @@ final class BatchExchange implements Shards.Outlet {
     }
 
     void grant(long bytes) {
-        creditBytes = bytes;
+        creditBytes = recyclesCredit() ? Math.max(creditBytes, bytes) : bytes;
     }
 
     void accept(List<Batch> batches) {
@@ -120,6 +121,10 @@ final class BatchExchange implements Shards.Outlet {
         if (batch != null) {
             shards.absorb(Compression.statesOf(batch));
             receivedBytes += batch.content().length;
+            if (recyclesCredit()) {
+                creditBytes =
+                        Math.min(session.environment().limits().creditBytes(), creditBytes + batch.content().length);
+            }
         }
         return batch != null;
     }
@@ -178,6 +183,14 @@ final class BatchExchange implements Shards.Outlet {
     @Override
     public boolean keepsOrder() {
         return keepsOrder;
+    }
+
+    /**
+     * Searches backwards answer one batch with the next, and should not wait for a poll each time. So they keep the credit that is left, and
+     * may send as much as they take in, which adds nothing to what is in flight.
+     */
+    private boolean recyclesCredit() {
+        return shards instanceof BackwardShards;
     }
 
     private boolean canPack() {

@@ -20,7 +20,6 @@ import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -320,7 +319,6 @@ class SimulationTest {
 
     /** These seeds give each worker credit for a single batch. */
     @Test
-    @KnownIssue(because = "a worker whose credit is spent waits for the next poll", failsWith = "[breaches]")
     void judgingEndsWithinTheHourOnLittleCredit() {
         Task task = withClaims(4 * 100_148);
         assertRight(simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true));

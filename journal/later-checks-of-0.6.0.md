@@ -28,8 +28,8 @@ Not timed: `--against`, `--keep-graph`, `submit`, the cost of a fault, and the l
 |---|---|---|
 | `LeftoverImporterTest`, `MergeHistoryTest` | One submission's ending could end another | That fix is undone, and the tests are strict again |
 | `SpilledShardsTest` | An endless search need only reach a nearly spent limit on disk | Stays: the guess that ended it also ended finite models |
-| `SilentHoldersTest` | A stricter demand on an easier workload. Work is still repeated while the holders are silent. | Stays |
-| `LackOfMemoryTest.aTaskOutlastsAnyNumberOfLargeNeighbours` | Nothing asserts that a shortage is injected | Stays |
+| `SilentHoldersTest` | A stricter demand on an easier workload. Work is still repeated while the holders are silent. | The old test is back in `RecoveryTest`, as a known issue |
+| `LackOfMemoryTest.aTaskOutlastsAnyNumberOfLargeNeighbours` | Nothing asserts that a shortage is injected | It demands the three that it has, and a longer task outlasts eight |
 | `SimulatedAttempt` | It assumes that a checkpoint succeeds if two disks have room | Stays |
 | `UnknownPastTest` | One expected failure became an easier pass and another expected failure | Stays |
 

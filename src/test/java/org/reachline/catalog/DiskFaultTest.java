@@ -108,6 +108,14 @@ class DiskFaultTest {
                 group.stop("a");
             }
             assertThat(mark).as("a file of the copy that was never given up").exists();
+
+            group.stop(group.except("a"));
+            for (String other : group.except("a")) {
+                group.wipe(other);
+            }
+            group.start(group.names);
+            assertThat(group.get("job")).as("what its copy alone holds").isEqualTo("third");
+            assertThat(group.get("large")).hasSize((int) TestGroup.QUICK.snapshotAfterBytes());
         }
     }
 

@@ -132,9 +132,10 @@ class IoErrorTest {
         }
     }
 
-    @Test
-    void aLockThatAnEarlierRunNeverReleasedKeepsNobodyOut() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aLockThatAnEarlierRunNeverReleasedKeepsNobodyOut(int members) throws IOException {
+        try (TestGroup group = new TestGroup(root, members)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             Path file = CopyFiles.named(group, "a", "/in_use.lock");
@@ -143,6 +144,7 @@ class IoErrorTest {
                     FileLock _ = channel.lock()) {
                 group.start("a");
                 group.awaitCaughtUp("a");
+                assertThat(group.get("job")).isEqualTo("kept");
             }
         }
     }

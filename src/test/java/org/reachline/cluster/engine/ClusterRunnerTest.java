@@ -174,6 +174,19 @@ final class ClusterRunnerTest {
         assertThat(runs).doesNotHaveDuplicates();
     }
 
+    @Test
+    @KnownIssue(because = "the result waits for the graph, so the tries are few", failsWith = "the tries for the graph")
+    void aGraphIsAskedForOnceMoreWhenTenFaultsInARowHaveCostIt() {
+        AtomicInteger asked = new AtomicInteger();
+        onAsking = () -> reply(false, asked.incrementAndGet() > 10);
+
+        ClusterRunner runner = disturbed(Duration.ZERO);
+        assertThat(runner.start(task, KEEPING).answer()).succeedsWithin(Duration.ofMinutes(1));
+        assertThat(keepGraph(runner)).succeedsWithin(Duration.ofMinutes(1));
+
+        assertThat(asked).as("the tries for the graph").hasValueGreaterThan(10);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anAnswerDoesNotWaitForTheRetriesOfItsGraph(boolean workerSawFault) {

@@ -228,6 +228,7 @@ class LackOfMemoryTest {
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(small(0, 1e8)));
         awaitGroupOf(cluster, 2);
         runOutOfMemory(cluster.attempts.getLast());
+        int shortages = 0;
         for (int neighbour = 1; neighbour <= 8 && !client.done(); neighbour++) {
             awaitGroupOf(cluster, 2);
             SimulatedAttempt last = cluster.attempts.getLast();
@@ -235,11 +236,40 @@ class LackOfMemoryTest {
                     "bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
             cluster.time.pass(4_000);
             if (!cluster.attempts.getLast().equals(last)) {
+                shortages += last.running() ? 1 : 0;
                 runOutOfMemory(last);
             }
             cluster.time.runUntil(other::done, HOUR_MILLIS);
         }
         cluster.finish(HOUR_MILLIS);
+
+        assertThat(shortages).as("shortages beside a neighbour").isGreaterThanOrEqualTo(3);
+
+        assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
+    }
+
+    /** It is so long that its nodes open again after each closure. */
+    @Test
+    void aLongTaskOutlastsEightShortagesBesideLargeNeighbours() {
+        Simulation cluster = Simulation.settled(2);
+        SimulatedClient client = cluster.submit(
+                "ann", spread(2), List.of(SimulatedTask.of(0, 3e9).withBytesPerState(0)));
+        awaitGroupOf(cluster, 2);
+        runOutOfMemory(cluster.attempts.getLast());
+        for (int neighbour = 1; neighbour <= 8; neighbour++) {
+            awaitGroupOf(cluster, 2);
+            SimulatedAttempt needy = cluster.attempts.getLast();
+            SimulatedClient other = cluster.submit(
+                    "bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
+            cluster.time.runUntil(() -> !cluster.attempts.getLast().equals(needy), HOUR_MILLIS);
+            cluster.time.pass(4_000);
+            assertThat(needy.running())
+                    .as("it runs beside neighbour %d", neighbour)
+                    .isTrue();
+            runOutOfMemory(needy);
+            cluster.time.runUntil(other::done, HOUR_MILLIS);
+        }
+        cluster.finish(2 * HOUR_MILLIS);
 
         assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
     }

@@ -120,6 +120,24 @@ class SavedWorkTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "a search leaves its first node only by a checkpoint, which needs two disks",
+            failsWith = "resumed states")
+    void aFullDiskCostsNoWorkThoughOnlyOneOtherHasRoom() {
+        cluster.submit("ada", options(0, HOUR_MILLIS), LONG);
+        cluster.time.pass(20_000);
+        SimulatedAttempt first = cluster.attempts.getLast();
+        long states = first.progress().states();
+        cluster.nodes.subList(1, 5).forEach(node -> node.freeDiskBytes = 0);
+        cluster.time.pass(120_000);
+
+        assertThat(cluster.attempts.getLast().running()).isTrue();
+        assertThat(cluster.attempts)
+                .as("resumed states")
+                .allMatch(attempt -> attempt.equals(first) || attempt.resumedStates >= states);
+    }
+
+    @Test
     void aSpreadSearchSoonDoesWithoutALinkThatIsCut() {
         cluster.cuts.add(new Simulation.Link(cluster.nodes.get(3), cluster.nodes.get(4)));
         cluster.breaksAtAnyCutLink = true;

@@ -12,6 +12,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Three nodes save checkpoints and lose power, and a fourth resumes. */
@@ -53,6 +54,17 @@ class RecoveryTest {
     @ValueSource(ints = {10, 28})
     void holdersThatAreLateOrBusyAreWaitedFor(int seconds) {
         assertThat(resumedStates(resumeWithout(holders, Duration.ofSeconds(seconds))))
+                .isPositive();
+    }
+
+    /** The search is done again before they are back. {@link SilentHoldersTest} has longer ones. */
+    @Test
+    @KnownIssue(
+            because = "silent holders look like destroyed ones, which must hold up no search",
+            failsWith = "resumed states")
+    void holdersThatAreAwayForMinutesCostAShortSearchNoWork() {
+        assertThat(resumedStates(resumeWithout(holders, Duration.ofMinutes(3))))
+                .as("resumed states")
                 .isPositive();
     }
 

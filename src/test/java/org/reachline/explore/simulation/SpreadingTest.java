@@ -7,6 +7,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,7 @@ import org.reachline.explore.shard.StateSpace;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
 import org.reachline.model.task.Task;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -95,6 +97,33 @@ class SpreadingTest {
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.awaitRightOutcome(exploration);
+    }
+
+    /** The three nodes have twice the memory that it needs. */
+    @Test
+    void aDeepSearchFitsEqualNodes() {
+        assertDeepSearchFits(List.of(70, 70, 70));
+    }
+
+    @Test
+    @KnownIssue(because = "stretches are dealt without regard to memory", failsWith = "the deep search fits")
+    void aDeepSearchFitsUnequalNodes() {
+        assertDeepSearchFits(List.of(100, 100, 10));
+    }
+
+    private static void assertDeepSearchFits(List<Integer> percents) {
+        Task deep = SimulationTest.deepLine();
+        long bytes = SimulatedSearchNode.MEMORY_BYTES;
+        SearchSimulation world = new SearchSimulation(
+                1, deep, bytes / PlainExplorer.explore(deep).work().exploredStates(), 3, true);
+        for (int node = 0; node < percents.size(); node++) {
+            world.node(world.peers.get(node)).memory().reserve(bytes - bytes * percents.get(node) / 100);
+        }
+
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).as("the deep search fits").isCompleted();
     }
 
     private SearchSimulation newWorld(long seed, UnaryOperator<StateSpace> change) {

@@ -13,7 +13,13 @@
   `OrdinaryFaultsTest.aTaskDoesWithoutCrashingWorkersThoughNoMemberCanBeSpared` was an expected failure.
   On three processes, a job whose workers were killed 16 times ended on the only member, with the right count. Giving up takes most of an hour, and was shown only in the simulation.
 - **Cost.** Someone who for that long kills only the node that has just begun one job makes it fail. Guilty work ends each following member once, or an only member once.
-- **Limits.** Several such tasks disturb each other's pauses, and then none may be given up. Nor is work that takes over 15 minutes to end a node. A new leader starts the count again.
+- **Limits.** Work that takes over 15 minutes to end a node is not given up. A new leader starts the count again.
+
+## Several such jobs
+
+Each ended nodes during the other's pauses, so none was given up. A loss no longer speaks for chance if it is the third in a row that came soon after another piece of work had paused.
+It only divides the pause, whose longest calm part must still be far longer than any try. Without that condition, many innocent tasks would explain each other's losses under steady faults.
+Tests: `twoTasksThatEndTheirNodesWithoutASignAreGivenUp`, which was an expected failure, and `crashesAtASteadyRateFailNoneOfManyTasks`. It takes most of an hour, and was shown only in the simulation.
 
 ## What stays open
 

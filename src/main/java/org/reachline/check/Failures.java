@@ -30,7 +30,7 @@ public final class Failures {
 
     /** Whether the Java heap was full, which all jobs on a node share without any account. */
     public static boolean isFullHeap(String cause) {
-        return cause.contains("Java heap space");
+        return cause.contains("Java heap space") || cause.contains("GC overhead limit exceeded");
     }
 
     public static boolean isCancellation(Throwable failure) {

@@ -14,12 +14,10 @@ public final class FailureBudget {
         INTERRUPTED(0),
         /** A file broke, and other nodes may do better. */
         FILE_BROKEN(1),
-        /** A task found the heap full, and another owner's work is the likelier cause. */
-        HEAP_OF_OTHERS(6),
         DISK_FULL(10),
         /** The node at fault is left out from now on, so this cannot repeat for ever. */
         DISK_TOO_SMALL(0),
-        /** A driver broke down beside other work, which may be what filled the heap. */
+        /** A driver broke down beside other work, which may be the cause. */
         DRIVER_CROWDED(12),
         /** A file broke, and there is no other disk to try. */
         INTERRUPTED_LOCALLY(20),

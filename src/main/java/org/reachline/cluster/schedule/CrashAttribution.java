@@ -103,9 +103,14 @@ final class CrashAttribution {
         }
     }
 
+    /** Whether this work has most likely caused a loss that it was blamed for. */
+    boolean explains(NodeLoss loss) {
+        return trail.explains(loss);
+    }
+
     /** Notes the loss of any node, whatever it ran, once that has been blamed. */
-    void witness(NodeLoss loss) {
-        trail.witness(loss);
+    void witness(NodeLoss loss, boolean explained) {
+        trail.witness(loss, explained);
         if (shuns(loss.origin(), loss.atMillis())) {
             shun(loss);
         }

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Failures;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
@@ -182,7 +183,7 @@ final class Drivers {
                         && (job = next(free.and(one -> !passedOver.contains(one)))
                                         .orElse(null))
                                 != null; ) {
-            List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
+            List<WorkerHost> allowed = allowedFor(job, usable);
             WorkerHost host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
             if (host == null && allowed.size() == usable.size()) {
                 return;
@@ -218,7 +219,7 @@ final class Drivers {
             if (!small && job.owner.jobs > 1) {
                 continue;
             }
-            List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
+            List<WorkerHost> allowed = allowedFor(job, usable);
             Optional.of(allowed)
                     .filter(hosts -> !hosts.isEmpty())
                     .map(Drivers::leastBusy)
@@ -231,6 +232,11 @@ final class Drivers {
                         drive(job, spec.get(), host);
                     });
         }
+    }
+
+    private List<WorkerHost> allowedFor(ScheduledJob job, List<WorkerHost> usable) {
+        List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
+        return millisToTimeLimit(job) <= 0 ? allowed : fleet.heapTrials.openToDriver(job, allowed);
     }
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
@@ -300,7 +306,13 @@ final class Drivers {
     void fail(ScheduledJob job, String cause, @Nullable JobEnding soFar) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
-        if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(job, host, cause, environment.nowMillis())) {
+        if (failures.computeIfAbsent(job, _ -> new DriverFailures())
+                .add(
+                        job,
+                        host,
+                        Failures.isFullHeap(cause) && millisToTimeLimit(job) > 0,
+                        fleet,
+                        environment.nowMillis())) {
             drop(job);
         } else if (soFar != null) {
             ledger.end(job.entry, soFar);
@@ -327,9 +339,9 @@ final class Drivers {
         }
     }
 
-    /** Takes the jobs from a node that is to have none. */
-    void relieve(WorkerHost host) {
-        List.copyOf(host.driven).reversed().forEach(this::drop);
+    /** Takes the jobs from a node that is to have none but those {@code staying}. */
+    void relieve(WorkerHost host, Predicate<ScheduledJob> staying) {
+        List.copyOf(host.driven).reversed().stream().filter(staying.negate()).forEach(this::drop);
     }
 
     /**

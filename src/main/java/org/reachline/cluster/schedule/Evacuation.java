@@ -41,7 +41,7 @@ final class Evacuation {
         fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
         for (WorkerHost host : fleet.all()) {
             if (!fleet.welcomesWork(host)) {
-                drivers.relieve(host);
+                drivers.relieve(host, _ -> false);
                 if (barelyRuns(host)) {
                     attempts.all().stream()
                             .filter(attempt -> !host.attempts.containsKey(attempt))

@@ -46,6 +46,8 @@ final class Fleet {
     /** See {@link org.reachline.cluster.protocol.ClusterEnvironment#isLocal}. */
     final boolean local;
 
+    final HeapTrials heapTrials = new HeapTrials();
+
     private final Peer leader;
     private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
 

@@ -22,15 +22,11 @@ final class MemoryShortages {
 
     /** Takes an attempt that has run out of memory, and tells whether its run has more to try. */
     boolean findsRemedy(Attempt attempt, String cause) {
-        if (fleet.local || !Failures.isFullHeap(cause)) {
-            return findsMoreMemory(attempt);
-        }
-        long nowMillis = clockMillis.getAsLong();
-        attempt.hosts().forEach(host -> host.fullHeaps.add(attempt.payer, nowMillis));
-        return findsMoreMemory(attempt)
-                || (kindOf(attempt) != MemoryRemedies.RunKind.LONG_SHOT
-                        && attempt.hosts().stream().anyMatch(host -> host.fullHeaps.pointAwayFrom(attempt.payer))
-                        && attempt.run.retries.awaitHeap(nowMillis));
+        boolean excused = !fleet.local
+                && Failures.isFullHeap(cause)
+                && kindOf(attempt) != MemoryRemedies.RunKind.LONG_SHOT
+                && fleet.heapTrials.excuse(attempt, clockMillis.getAsLong());
+        return excused || findsMoreMemory(attempt);
     }
 
     private boolean findsMoreMemory(Attempt attempt) {

@@ -8,7 +8,6 @@ final class RetryPolicy {
     private static final int BREAKS_WITHOUT_LINKS = 20;
     private static final int BREAKS_ON_ALL_NODES = 3;
     private static final long LONGEST_PAUSE_MILLIS = 8_000;
-    private static final long HEAP_PAUSE_MILLIS = 30_000;
     private static final long NARROWED_MILLIS = 30_000;
 
     private final FailureBudget budget = new FailureBudget();
@@ -39,10 +38,8 @@ final class RetryPolicy {
         return budget.spend(kind);
     }
 
-    /** Gives the jobs that fill a heap the time to end or fail, and tells whether another attempt is allowed. */
-    boolean awaitHeap(long nowMillis) {
-        retryAtMillis = nowMillis + HEAP_PAUSE_MILLIS;
-        return budget.spend(FailureBudget.Failure.HEAP_OF_OTHERS);
+    void pauseUntil(long millis) {
+        retryAtMillis = millis;
     }
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */

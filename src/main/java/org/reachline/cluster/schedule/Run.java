@@ -153,9 +153,11 @@ final class Run {
 
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
     List<WorkerHost> allowedAmong(List<WorkerHost> usable, Fleet fleet, long nowMillis) {
-        return attempt == null
-                ? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis)
-                : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis);
+        return fleet.heapTrials.openTo(
+                task.waiters,
+                attempt == null
+                        ? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis)
+                        : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis));
     }
 
     Demand demand(int mostCores, long nowMillis) {

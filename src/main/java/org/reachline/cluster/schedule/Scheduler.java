@@ -126,9 +126,12 @@ public final class Scheduler {
         if (!loss.stopped() && !host.hasSuspects() && !attempts.ranSuspectsOn(host)) {
             suspicions().forEach(suspicion -> suspicion.excuse(loss));
         }
+        // Work that is given up for this loss still explains it.
+        List<CrashAttribution> witnesses = suspicions().toList();
         drivers.lose(host, loss);
         attempts.lose(host, loss);
-        suspicions().forEach(suspicion -> suspicion.witness(loss));
+        boolean explained = witnesses.stream().anyMatch(suspicion -> suspicion.explains(loss));
+        witnesses.forEach(suspicion -> suspicion.witness(loss, explained));
         drivers.all().forEach(job -> job.seekLastResort(fleet, lead.notes()));
     }
 
@@ -176,12 +179,14 @@ public final class Scheduler {
         }
         List<WorkerHost> usable = fleet.usable(now());
         dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
+        clearNodesForTrials(usable);
         drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || mayHurry(job));
         turns.review(sharing.idleCores(), now());
         if (!takingOver) {
             sharing.share(usable, now());
         }
         express.admit(drivers.owners(), run -> !takingOver || mayHurry(run), usable, now());
+        clearNodesForTrials(usable);
         if (takingOver) {
             noteStarted();
         }
@@ -200,7 +205,7 @@ public final class Scheduler {
         fleet.setCatalog(lead.catalogMembers().get());
         fleet.reviewDisks(now());
         for (WorkerHost host : fleet.toRelieve()) {
-            drivers.relieve(host);
+            drivers.relieve(host, _ -> false);
             attempts.relieve(host);
         }
         evacuation.review(now());
@@ -272,6 +277,13 @@ public final class Scheduler {
             handleAttempt(held.host(), held.report());
             noteStarted();
         }
+    }
+
+    private void clearNodesForTrials(List<WorkerHost> usable) {
+        fleet.heapTrials.reserve(usable.size(), now()).forEach((host, job) -> {
+            drivers.relieve(host, job::equals);
+            host.attemptsBesides(job).forEach(attempts::yieldCores);
+        });
     }
 
     private void noteStarted() {

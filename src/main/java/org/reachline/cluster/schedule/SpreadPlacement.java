@@ -77,10 +77,11 @@ final class SpreadPlacement {
     /** Returns the nodes that a run would start on now, the least busy first, or none while it waits for some. */
     private List<WorkerHost> hostsFor(Run run) {
         Offer offer = offerTo(run);
-        if (offer.hosts().size() < offer.nodes() || (run.hasLackedMemory() && run.awaitsLargerNode(fleet, nowMillis))) {
+        List<WorkerHost> open = fleet.heapTrials.openTo(run.task.waiters, offer.hosts());
+        if (open.size() < offer.nodes() || (run.hasLackedMemory() && run.awaitsLargerNode(fleet, nowMillis))) {
             return List.of();
         }
-        return Placement.preferredBy(run, offer.hosts()).stream()
+        return Placement.preferredBy(run, open).stream()
                 .sorted(Comparator.<WorkerHost, Boolean>comparing(host -> !host.hasDisk())
                         .thenComparingInt(host -> host.heldCores))
                 .limit(offer.nodes())

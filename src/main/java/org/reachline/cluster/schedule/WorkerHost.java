@@ -39,8 +39,6 @@ final class WorkerHost {
     /** Those of them that are here as express jobs beyond the usual limit, and so take no seat from others. */
     final Set<ScheduledJob> onExtraSeats = new LinkedHashSet<>();
 
-    final FullHeaps fullHeaps = new FullHeaps();
-
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
     /** The cores that attempts hold, which may be more than it has. */
@@ -134,6 +132,17 @@ final class WorkerHost {
         if (attempts.isEmpty()) {
             vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.heapFull(), vitals.speed(), vitals.progress());
         }
+    }
+
+    boolean worksOnlyFor(ScheduledJob job) {
+        return driven.stream().allMatch(job::equals) && attemptsBesides(job).isEmpty();
+    }
+
+    /** Returns those of its attempts that a job does not wait for. */
+    List<Attempt> attemptsBesides(ScheduledJob job) {
+        return attempts.keySet().stream()
+                .filter(attempt -> !job.awaited.contains(attempt.run.task))
+                .toList();
     }
 
     /** Whether it runs or drives anything under which a node was lost before. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
@@ -268,7 +269,6 @@ class CrashingNodesTest {
     }
 
     @Test
-    @KnownIssue(because = "each ends nodes during the other's pauses", failsWith = "both jobs are given up")
     void twoTasksThatEndTheirNodesWithoutASignAreGivenUp() {
         Simulation cluster = Simulation.settled(5);
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
@@ -295,6 +295,23 @@ class CrashingNodesTest {
         cluster.finish(2 * HOUR_MILLIS);
 
         assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
+    }
+
+    /** Nearly every crash hits a task that has paused, so each might pass for the doing of another. */
+    @ParameterizedTest
+    @CsvSource({"2, 31000", "12, 15000"})
+    void crashesAtASteadyRateFailNoneOfManyTasks(int tasks, long everyMillis) {
+        Simulation cluster = Simulation.settled(5);
+        for (int task = 0; task < tasks; task++) {
+            cluster.submit("owner-" + task, CheckOptions.DEFAULT, List.of(SimulatedTask.composition(task, 200)));
+        }
+        for (int crashes = 0; crashes * everyMillis < 2 * HOUR_MILLIS; crashes++) {
+            cluster.time.pass(everyMillis);
+            cluster.nodes.get(1 + crashes % 4).restart();
+        }
+        cluster.finish(6 * HOUR_MILLIS);
+
+        assertThat(cluster.clients).allMatch(client -> client.result().status() == Status.COMPLETE);
     }
 
     @Test

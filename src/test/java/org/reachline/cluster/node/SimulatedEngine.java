@@ -44,12 +44,16 @@ final class SimulatedEngine implements Engine {
         if (life.node().failingDrives-- > 0) {
             throw new OutOfMemoryError("Java heap space");
         }
-        if (life.node().tooLarge.contains(job.model())) {
+        if (life.node().tooLarge.contains(job.model())
+                || (life.node().fitsOnlyAlone.contains(job.model())
+                        && !life.node().driven.isEmpty())) {
             return new Driver(CompletableFuture.failedFuture(new OutOfMemoryError("Java heap space")), () -> {});
         }
         CompletableFuture<Void> read = new CompletableFuture<>();
         life.read(() -> read.complete(null));
         CompletableFuture<JobEnding> ending = read.thenCompose(_ -> pursue(job, requests));
+        life.node().driven.add(job.model());
+        var _ = ending.whenComplete((_, _) -> life.node().driven.remove(job.model()));
         Result cancelled = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "its driver was stopped");
         if (job.options().timeLimitMillis() > 0) {
             Result late = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "its time limit has passed");

@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +39,12 @@ final class SimulatedNode {
 
     /** The models that do not fit in its heap. */
     final Set<String> tooLarge = new HashSet<>();
+
+    /** Those that fit only while it drives no other. */
+    final Set<String> fitsOnlyAlone = new HashSet<>();
+
+    /** The models of the drivers that it has started, and that have not ended. */
+    final List<String> driven = new ArrayList<>();
 
     /** What its next process is started with. */
     String release = "simulated";

@@ -9,7 +9,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
@@ -112,27 +111,20 @@ final class FollowUps {
         }
     }
 
+    /** Whether some are under way, and all those lack nothing but paths. */
+    boolean awaitOnlyPaths() {
+        return !underWay.isEmpty()
+                && underWay.keySet().stream().allMatch(run -> run.allButPaths().isPresent());
+    }
+
     Work work() {
         return work;
     }
 
     /** Takes the answers so far of the tasks that have their counts, and ends those. */
     void takeInterims(String cause) {
-        takeEarly(TaskRun::interim, cause);
-    }
-
-    /** Does the same for the tasks that seek only paths. */
-    void takeVerdicts() {
-        takeEarly(TaskRun::allButPaths, "");
-    }
-
-    boolean anySeeksOnlyPaths() {
-        return underWay.keySet().stream().anyMatch(run -> run.allButPaths().isPresent());
-    }
-
-    private void takeEarly(Function<TaskRun, Optional<Answer>> soFar, String cause) {
         for (TaskRun run : List.copyOf(underWay.keySet())) {
-            soFar.apply(run).ifPresent(answer -> {
+            run.interim().ifPresent(answer -> {
                 end(run, Optional.of(answer), () -> cause);
                 run.cancel();
             });

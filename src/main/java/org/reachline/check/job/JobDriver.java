@@ -81,7 +81,8 @@ final class JobDriver implements Job {
 
     private volatile @Nullable FollowUps followUps;
 
-    private @Nullable EarlyConclusion early;
+    /** The second driver, of {@link VerdictsFirst}. Its steps take turns with these. */
+    private volatile @Nullable JobDriver early;
 
     /** Is null unless the job is about to stop or to fail. */
     private @Nullable FollowUps lastRoutes;
@@ -143,8 +144,9 @@ final class JobDriver implements Job {
         JobDriver driver = new JobDriver(label, parsed, options, runner, executor, traces);
         driver.step(() -> {});
         if (options.timeLimitMillis() > 0) {
-            driver.limitTime(options.timeLimitMillis(), options.timeLimitError());
-            driver.lookPastTracesLater();
+            JobTimer.start(
+                    runner, label.millisLeftOf(options.timeLimitMillis()), driver.result, driver::reachTimeLimit);
+            driver.lookPastTracesLater(new VerdictsFirst(runner));
         }
         return driver;
     }
@@ -164,47 +166,49 @@ final class JobDriver implements Job {
         return ranOutOfHeap;
     }
 
-    private void limitTime(long millis, String error) {
-        JobTimer.start(runner, label.millisLeftOf(millis), result, () -> {
-            overdue = Interruption.after(GRACE);
-            outOfTime = Interruption.after(timeForPaths(millis));
-            endBy(() -> {
-                Interruption.untilInterrupted(this::concludeIfCounted);
-                if (!result.isDone()) {
-                    giveUp(error, timeForPaths(millis).minus(LEAST_FOR_REPLAYS));
-                }
-            });
+    private void reachTimeLimit() {
+        Duration forPaths = timeForPaths(options.timeLimitMillis());
+        overdue = Interruption.after(GRACE);
+        outOfTime = Interruption.after(forPaths);
+        endBy(() -> {
+            Interruption.untilInterrupted(this::concludeIfCounted);
+            if (!result.isDone()) {
+                giveUp(options.timeLimitError(), forPaths.minus(LEAST_FOR_REPLAYS));
+            }
         });
+        Optional.ofNullable(early).ifPresent(JobDriver::reachTimeLimit);
     }
 
-    private void lookPastTracesLater() {
+    private void lookPastTracesLater(VerdictsFirst hasty) {
         JobTimer.start(
                 runner,
                 Math.ceilDiv(options.timeLimitMillis(), LOOKS_PER_TIME_LIMIT),
                 result,
                 () -> step(() -> {
                     if (!endQueued && !givingUp) {
-                        lookPastTraces();
-                        lookPastTracesLater();
+                        hasty.endTracing();
+                        if (early == null
+                                && (followUps == null ? underWay.awaitOnlyPaths() : followUps.awaitOnlyPaths())) {
+                            startEarly(hasty);
+                        }
+                        lookPastTracesLater(hasty);
                     }
                 }));
     }
 
-    private void lookPastTraces() {
-        if (early != null) {
-            early.followUps().takeVerdicts();
-        } else if (followUps == null
-                ? underWay.all().stream()
-                        .anyMatch(task -> task.run().allButPaths().isPresent())
-                : followUps.anySeeksOnlyPaths()) {
-            TaskPlan plan = agenda.copy();
-            underWay.all()
-                    .forEach(task -> task.run().allButPaths().ifPresent(soFar -> plan.answered(task.part(), soFar)));
-            plan.confirmEntries();
-            plan.cover().ifPresent(answers -> {
-                Conclusion untraced = new Conclusion(parsed, properties, plan, answers);
-                early = new EarlyConclusion(untraced, ask(untraced::nextQuestions));
-            });
+    private void startEarly(VerdictsFirst hasty) {
+        JobDriver second = new JobDriver(
+                label, parsed, options, hasty, steps, agenda.traces().another());
+        second.agenda = agenda.copy(second.properties);
+        second.work = work;
+        underWay.all()
+                .forEach(task -> task.run().allButPaths().ifPresent(soFar -> second.takeAnswer(task.part(), soFar)));
+        early = second;
+        // The time limit may have come meanwhile, and missed it.
+        if (endQueued) {
+            second.cancel();
+        } else {
+            second.step(() -> {});
         }
     }
 
@@ -255,9 +259,6 @@ final class JobDriver implements Job {
     }
 
     private void proceed() {
-        if (early != null && !finished) {
-            var _ = early.followUps().advance();
-        }
         if (followUps != null) {
             if (followUps.advance() && graphKept.isDone()) {
                 finish(complete());
@@ -307,7 +308,7 @@ final class JobDriver implements Job {
         if (followUps != null) {
             followUps.takeInterims(error);
             followUps.abandon(error);
-            finish(completeDespite(error));
+            finishGivenUp(inTimeLeft(this::complete), error);
             return;
         }
 
@@ -326,8 +327,18 @@ final class JobDriver implements Job {
             }
         }
         var _ = CompletableFuture.allOf(traced.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, failure) -> step(() -> finish(
-                        givenUp(failure == null ? error : error + "; while tracing: " + Failures.describe(failure)))));
+                .whenComplete((_, failure) -> step(() -> finishGivenUp(
+                        givenUp(failure == null ? error : error + "; while tracing: " + Failures.describe(failure)),
+                        error)));
+    }
+
+    private void finishGivenUp(Result own, String error) {
+        JobDriver second = early;
+        if (second == null || !error.equals(options.timeLimitError())) {
+            finish(own);
+        } else {
+            var _ = second.result.thenAccept(other -> step(() -> finish(VerdictsFirst.fuller(own, other))));
+        }
     }
 
     private static List<Sighting> withoutPaths(List<Sighting> sightings, Optional<Answer> interim) {
@@ -373,7 +384,7 @@ final class JobDriver implements Job {
                         .orElse(false)) {
             requireNonNull(conclusion).addPaths(findings);
             requireNonNull(followUps).abandon(error);
-            return completeDespite(error);
+            return inTimeLeft(this::complete);
         }
         List<Counterexample> found =
                 List.copyOf(inTimeLeft(() -> agenda.counterexamples(findings)).values());
@@ -424,14 +435,6 @@ final class JobDriver implements Job {
                             .toList());
             var _ = graphKept.thenRun(() -> step(() -> {}));
         }
-    }
-
-    private Result completeDespite(String error) {
-        Result.Complete late = inTimeLeft(this::complete);
-        EarlyConclusion untraced = early;
-        return untraced == null
-                ? late
-                : inTimeLeft(() -> untraced.improve(late, error, agenda.findings(), label, work));
     }
 
     private Result.Complete complete() {
@@ -524,9 +527,7 @@ final class JobDriver implements Job {
         if (followUps != null) {
             followUps.cancel();
         }
-        if (early != null) {
-            early.followUps().cancel();
-        }
+        Optional.ofNullable(early).ifPresent(JobDriver::cancel);
         if (lastRoutes != null) {
             lastRoutes.cancel();
         }

@@ -46,6 +46,12 @@ final class PartRuns {
         return List.copyOf(byEntries.values());
     }
 
+    /** Whether some are needed, and all those lack nothing but paths. */
+    boolean awaitOnlyPaths() {
+        return !confirmed.isEmpty()
+                && confirmed.stream().allMatch(run -> run.allButPaths().isPresent());
+    }
+
     /** Forgets a run that has ended. Returns false if it had been dropped. */
     boolean end(ModelPart part, TaskRun run) {
         confirmed.remove(run);

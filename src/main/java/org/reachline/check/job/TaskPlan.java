@@ -91,10 +91,11 @@ final class TaskPlan {
     }
 
     /** Returns an agenda with the same answers, which can take others without changing this one. */
-    TaskPlan copy() {
-        TaskPlan copy = new TaskPlan(properties, asked, traces.another(), withClaims);
+    TaskPlan copy(BuiltInProperties ofCopy) {
+        TaskPlan copy = new TaskPlan(ofCopy, asked, traces.another(), withClaims);
         copy.whyClaimsAreUndecided = whyClaimsAreUndecided;
         copy.cutter.continueFrom(cutter);
+        copy.failures.putAll(failures);
         answers.values().forEach(copy::add);
         return copy;
     }

@@ -24,7 +24,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Witness;
 import org.reachline.testing.Models;
 
-final class EarlyConclusionTest {
+final class VerdictsFirstTest {
     private static final long LIMIT_MILLIS = 2_000;
     private static final String LINE = """
             module Belt { output event sent = send  place p = 1  transition send : p[1, inf] -> p }
@@ -40,21 +40,44 @@ final class EarlyConclusionTest {
 
     @Test
     void furtherQuestionsDoNotWaitForTraces() {
-        ParsedModel parsed = ModelReader.parse(Models.sources(LINE));
-        EndlessTracing runner = new EndlessTracing();
-        CheckOptions limited =
-                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, LIMIT_MILLIS, false);
-
-        Result.Complete result = (Result.Complete)
-                JobDriver.start(JobLabel.of("line", "1", Duration.ZERO), parsed, limited, runner, runner::inNoTime)
-                        .result()
-                        .join();
+        Result.Complete result = check(LINE);
 
         assertThat(result.undecided()).isEmpty();
         assertThat(result.failedProperties())
                 .extracting(PropertyResult::name)
                 .containsExactly("no_event_lost", "stroke");
+    }
+
+    @Test
+    void theCountBehindAnExitDoesNotWaitForItsPath() {
+        Result.Complete result = check("""
+                module Batch { place left = 3  transition make : left -> }
+                module Arm { place p = 1, q  transition out : p[1, inf] -> q  transition back : q[1, inf] -> p }
+                configuration Run { instance batch : Batch }
+                configuration Clean { instance arm : Arm }  configuration Park { instance arm : Arm }
+                switch finish : Run -> Clean when not batch.left  switch overrun : Run -> Park when batch.left > 3
+                switch park : Clean -> Park keep all
+                initial Run
+                """);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.configurations()).allMatch(row -> row.states().signum() > 0);
+    }
+
+    private static Result.Complete check(String model) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(model));
+        EndlessTracing runner = new EndlessTracing();
+        CheckOptions limited =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, LIMIT_MILLIS, false);
+
+        Result result = JobDriver.start(
+                        JobLabel.of("line", "1", Duration.ZERO), parsed, limited, runner, runner::inNoTime)
+                .result()
+                .join();
+
+        assertThat(result).isInstanceOf(Result.Complete.class);
         assertThat(runner.runs).allMatch(run -> run.answer().isDone());
+        return (Result.Complete) result;
     }
 
     /** Its tasks have their verdicts at once, and never end. A job's clock runs only between its steps, and never leaps. */

@@ -6,7 +6,7 @@ Known to the project, and listed again by a reviewer, which is a model.
 
 **Cause.** A connection file that was no larger than the stored list was taken for an older one.
 
-**Fix.** Unless the copy is of a recovery, every node that the file names must be heard first.
+**Fix.** Every node that the file names must be heard first.
 
 **Test.** `ConvertedRosterTest.disksOfAnEarlierReleaseWaitForTheSuccessor`, now unmarked.
 

@@ -81,7 +81,7 @@ record Census(Map<Peer, MemberStanding> answers) {
      * Returns the nodes that may hold a newer list: those that the connection file of a member or beside a copy names, and
      * that no list has had. Early releases forgot former members, so their lists wait for no empty member's file.
      *
-     * <p> With new credentials it is all of them, since the copy may be another cluster's on the same machines.
+     * <p> With new credentials, or a list without any, it is all of them, since the copy may be another cluster's on the same machines.
      */
     List<Peer> strangers(Roster roster) {
         return standings()
@@ -90,8 +90,7 @@ record Census(Map<Peer, MemberStanding> answers) {
                                 && !roster.certificates().isEmpty()))
                 .map(MemberStanding::listing)
                 .flatMap(file -> file.members().stream()
-                        .filter(node -> !roster.hasSeen(node)
-                                || !(roster.certificates().isEmpty() || file.trustIn(roster) == Listing.Trust.PROVEN)))
+                        .filter(node -> !roster.hasSeen(node) || file.trustIn(roster) != Listing.Trust.PROVEN))
                 .toList();
     }
 }

@@ -15,11 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -73,8 +73,9 @@ class UnknownPastTest {
         }
     }
 
-    @Test
-    void aRecoveredCopyOfAnEarlierReleaseWaitsForNobodyInAnOldFile() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecoveredCopyOfAnEarlierReleaseNeedsItsRewrittenFileOrTheOperator(boolean rewritten) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
@@ -84,7 +85,11 @@ class UnknownPastTest {
             group.stop("a");
             loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
 
-            group.start("a");
+            group.start("a", rewritten ? List.of(peer("a")) : group.peers());
+            if (!rewritten) {
+                group.assertStalls();
+                group.admin().recover(List.of(), false);
+            }
 
             assertThat(group.get("job")).isEqualTo("kept");
         }
@@ -273,16 +278,16 @@ class UnknownPastTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "it looks like a recovery that left the file's other nodes out",
-            failsWith = "the other cluster's job")
     void norIsItTakenIfItStartsBeforeTheOthers() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             plantAnEarlyForeignFolder(group, "c");
 
             group.start("c");
+            group.assertStalls();
+            group.start(List.of("a", "b"));
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
+            assertThat(group.get("job/own")).isEqualTo("kept");
         }
     }
 

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
@@ -48,7 +48,9 @@ final class TokenCommand {
         try (ClusterClient client = new ClusterClient(cluster)) {
             ClusterFile forClient = cluster.forClient(client.createToken(name));
             // Access that was given to a group stays, but no token is meant for everyone.
-            if (Files.exists(file) && Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+            if (Files.exists(file)
+                    && !Collections.disjoint(
+                            Files.getPosixFilePermissions(file), PosixFilePermissions.fromString("------rw-"))) {
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
             forClient.write(file);

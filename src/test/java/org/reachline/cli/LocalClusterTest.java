@@ -84,8 +84,8 @@ class LocalClusterTest {
         Path file = folder.resolve("ada.json");
         onCluster("token", "create", "ada", "-o", file).expect(0);
 
-        for (var modes :
-                Map.of("rw-r--r--", "rw-------", "rw-r-----", "rw-r-----").entrySet()) {
+        for (var modes : Map.of("rw-r--r--", "rw-------", "rw--w--w-", "rw-------", "rw-r-----", "rw-r-----")
+                .entrySet()) {
             Files.setPosixFilePermissions(file, PosixFilePermissions.fromString(modes.getKey()));
             onCluster("token", "create", "ada", "-o", file).expect(0);
 

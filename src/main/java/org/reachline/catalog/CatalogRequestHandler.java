@@ -122,9 +122,9 @@ final class CatalogRequestHandler implements AutoCloseable {
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
                 case CatalogRequest.ConfirmLeader _ -> confirmLeader();
                 case CatalogRequest.Testify testimony -> {
+                    Catalog.Lead held = requireLead();
                     OlderDiskWatch.report(testimony);
-                    yield HistoryGaps.note(requireLead(), replica().group(), testimony)
-                            .thenApply(_ -> true);
+                    yield HistoryGaps.note(held, replica().group(), testimony).thenApply(_ -> true);
                 }
                 case CatalogRequest.Probe _ -> probe.start();
                 case CatalogRequest.StartEmpty(Roster roster) -> {

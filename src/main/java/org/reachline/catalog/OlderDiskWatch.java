@@ -44,8 +44,8 @@ final class OlderDiskWatch {
                 && before.isBeyond(run.origin())
                 && before.changedAtMillis() != run.origin().changedAtMillis()) {
             var testimony = new CatalogRequest.Testify(transport.self().name(), run.origin(), before);
-            report(testimony);
             var _ = testimony.call(transport, member.node(), Census.TIMEOUT);
+            report(testimony);
         }
         seen = run.now();
         folder.writeWitnessed(new CatalogFolder.Witnessed(member.listing().certificate(), run.now()));

@@ -1,17 +1,31 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.reachline.catalog.TestGroup.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.SoleRun;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Topic;
+import org.reachline.testing.MemoryNetwork;
 
 @Timeout(120)
 class OlderDiskWatchTest {
@@ -39,6 +53,33 @@ class OlderDiskWatchTest {
             assertThat(HistoryGaps.olderDisk(await(() -> real.member("a").lead())))
                     .isEmpty();
         }
+    }
+
+    @Test
+    @StdIo
+    void aTestimonyThatIsRefusedForAWhileIsLoggedOnce(@TempDir Path root, StdErr log) throws IOException {
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            OlderDiskWatch watch = new OlderDiskWatch(network.join("worker"), new CatalogFolder(root));
+            watch.watch(soleMemberInGroup(2));
+            for (int look = 0; look < 3; look++) {
+                assertThatIOException().isThrownBy(() -> watch.watch(soleMemberInGroup(3)));
+            }
+
+            network.join("a").serve(Topic.CATALOG, _ -> CompletableFuture.completedFuture(Cbor.write(true)));
+            watch.watch(soleMemberInGroup(3));
+
+            assertThat(log.capturedString()).containsOnlyOnce("has started on an older disk");
+        }
+    }
+
+    /** Each of its groups was founded on the same copy. */
+    private static MemberStanding soleMemberInGroup(long serial) {
+        Listing file = TestGroup.listing(List.of(MemoryNetwork.peer("a")));
+        Roster roster = Roster.first(new Group(file.members())).knownBy(Set.of(file.certificate()));
+        SoleRun run = new SoleRun(
+                new Reach(new GroupId(1, 1), new Position(1, 5), 1),
+                new Reach(new GroupId(serial, 1), new Position(serial, 5), serial));
+        return new MemberStanding(file.members().getFirst(), 1, file, roster, true, true, roster, 1, false, null, run);
     }
 
     private static void awaitWitness(TestGroup group) throws IOException, InterruptedException {

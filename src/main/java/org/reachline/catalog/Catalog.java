@@ -15,6 +15,9 @@ import org.reachline.platform.transport.Peer;
  * <p>Only the leader reads and writes, through a {@link Lead}. A write that completes is never lost.
  */
 public interface Catalog {
+    /** Stays free for the results of the jobs under way, and for a snapshot, without which no space is given back. */
+    long RESERVED_DISK_BYTES = 48 << 20;
+
     /** Returns this member's lead, if it leads and has applied every write of earlier leaders. */
     Optional<Lead> lead();
 

@@ -46,6 +46,9 @@ public final class CatalogAdmin {
     public List<Peer> add(Peer node) throws IOException, InterruptedException {
         Census census = calls.awaitLeader(knownAnd(node));
         Optional<Peer> namesake = membersIn(census).member(node.name());
+        if (namesake.isEmpty()) {
+            requireRoom(node);
+        }
         if (namesake.isPresent()
                 && census.has(
                         node, itself -> !census.has(namesake.get(), itself::isOfSameNodeAs) && itself.run() == null)) {
@@ -123,6 +126,18 @@ public final class CatalogAdmin {
             }
             var _ = calls.awaitLeader(known);
             Thread.sleep(OperatorCalls.PAUSE);
+        }
+    }
+
+    /** A node that does not answer or cannot write is left to the change itself, which tries again. */
+    private void requireRoom(Peer node) throws IOException {
+        long free = new CatalogRequest.Probe()
+                .sendToAll(transport, List.of(node), Census.TIMEOUT)
+                .getOrDefault(node, 0L);
+        if (free > 0 && free < Catalog.RESERVED_DISK_BYTES) {
+            throw new IOException(
+                    "%s has only %d MiB of free disk, and a member needs over %d; free some, or name another node"
+                            .formatted(node.name(), free >> 20, Catalog.RESERVED_DISK_BYTES >> 20));
         }
     }
 

@@ -8,10 +8,16 @@ import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 class CatalogAdminTest {
     @TempDir
@@ -30,6 +36,24 @@ class CatalogAdminTest {
             awaitTrue(() -> !group.member("c").isMember());
             group.stop("a");
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aNodeWhoseDiskWouldMakeTheCatalogRefuseJobsIsNotAdded() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            Transport spare = group.network.join("spare");
+            group.start(spare, TestGroup.listing(group.peers()));
+            MemberStanding standing = await(() -> group.standing("spare"));
+            spare.serve(
+                    Topic.CATALOG,
+                    call -> CompletableFuture.completedFuture(Cbor.write(
+                            Cbor.read(call, CatalogRequest.class) instanceof CatalogRequest.Probe
+                                    ? (Object) (20L << 20)
+                                    : standing)));
+
+            assertThatThrownBy(() -> group.admin().add(peer("spare"))).hasMessageContaining("spare has only 20 MiB");
+            assertThat(group.admin().members()).containsExactly(peer("a"));
         }
     }
 

@@ -50,8 +50,7 @@ public final class CheckpointedTasks {
     /** Keeps a task once, if it may be shared and the members' disks have room. */
     public void keep(TaskSpec spec) {
         if (!spec.questions().equals(TaskQuestions.NONE)
-                && lead.freeBytes()
-                        >= JobAdmission.RESERVED_DISK_BYTES + spec.task().size()
+                && lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + spec.task().size()
                 && byRun.putIfAbsent(spec.run(), spec.questions()) == null) {
             Entry entry = new Entry(Release.version(), spec.questions(), spec.task());
             var _ = lead.write(Map.of(PREFIX + spec.run(), Records.write(entry)), Set.of());

@@ -8,9 +8,6 @@ import org.reachline.cluster.protocol.JobSpec;
 
 /** Decides whether there is room for one more job. Nothing is ever deleted to make room. For one thread. */
 final class JobAdmission {
-    /** Stays free for the results of the jobs under way, and for a snapshot, without which no space is given back. */
-    static final long RESERVED_DISK_BYTES = 48 << 20;
-
     private final Catalog.Lead lead;
     private final LedgerLimits limits;
     private final CatalogFootprint footprint;
@@ -44,7 +41,7 @@ final class JobAdmission {
         if (footprint.heapBytes() >= limits.heapBytes()) {
             throw full("it holds as many jobs as it can keep track of");
         }
-        if (lead.freeBytes() < RESERVED_DISK_BYTES + spec.size()) {
+        if (lead.freeBytes() < Catalog.RESERVED_DISK_BYTES + spec.size()) {
             throw new RefusedException("the disks of the catalog's members are full; free some space there");
         }
     }

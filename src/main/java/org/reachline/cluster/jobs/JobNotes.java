@@ -95,7 +95,7 @@ public final class JobNotes {
     /** Keeps an answer in place of the job's claim, if it has one and the members' disks have room. */
     public void answer(LeaderOrder.Reply reply) {
         if (notes.contains(reply.job(), reply.run())
-                && lead.freeBytes() >= JobAdmission.RESERVED_DISK_BYTES + reply.cargoBytes()) {
+                && lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + reply.cargoBytes()) {
             put(reply.job(), reply.run(), new Note(0, Release.version(), Cbor.write(reply)));
         } else {
             withdraw(reply.job(), reply.run());

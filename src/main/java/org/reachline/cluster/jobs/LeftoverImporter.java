@@ -127,7 +127,7 @@ public final class LeftoverImporter implements LeftoverMerger {
 
     /** Fetches only the parts that the ledger asks for, since most revisions share theirs. Returns the bytes read. */
     private long take(LeftoverJob found, LeftoverJobReader reader) throws IOException {
-        if (lead.freeBytes() < JobAdmission.RESERVED_DISK_BYTES + found.bytes()) {
+        if (lead.freeBytes() < Catalog.RESERVED_DISK_BYTES + found.bytes()) {
             throw new IOException("the disks of the catalog's members are full; free some space there");
         }
         try {

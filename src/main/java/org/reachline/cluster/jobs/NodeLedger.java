@@ -29,7 +29,7 @@ public final class NodeLedger {
     }
 
     public void write(Nodes nodes) {
-        if (lead.freeBytes() >= JobAdmission.RESERVED_DISK_BYTES) {
+        if (lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES) {
             var _ = lead.write(Map.of(KEY, Records.write(nodes)), Set.of());
         }
     }

@@ -1,5 +1,6 @@
 package org.reachline.states.part;
 
+import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,17 +17,15 @@ public final class LoneStates {
         int[] timed = Arrays.stream(places).filter(place -> stops[place] > 0).toArray();
         PlaceGroup all = new PlaceGroup(
                 places, _ -> Arrays.stream(marking).asLongStream().toArray());
-        return new GraphPartCutter(
-                        cutter -> {
-                            cutter.add(0, new long[1], 0);
-                            return false;
-                        },
-                        ClockDiagrams.allZero((int) Arrays.stream(timed)
-                                .filter(place -> marking[place] > 0)
-                                .count()),
-                        _ -> List.of(new PackedField(0, 0, all)),
-                        _ -> timed,
-                        Integer.MAX_VALUE)
-                .next();
+        return Iterators.getOnlyElement(new GraphPartCutter(
+                cutter -> {
+                    cutter.add(0, new long[1], 0);
+                    return false;
+                },
+                ClockDiagrams.allZero((int)
+                        Arrays.stream(timed).filter(place -> marking[place] > 0).count()),
+                _ -> List.of(new PackedField(0, 0, all)),
+                _ -> timed,
+                Integer.MAX_VALUE));
     }
 }

@@ -29,11 +29,11 @@ Each night has 100 revisions, with seed 1, all against yesterday's model.
 | | After | 9 | 14 | 77 | 77 |
 
 **The gate now passes little on the second plant.** Its modes have invariants of their own, and urgent switches keep the whole line among them. So nearly every instance can influence when such a mode is left,
-and the text cannot tell that from the testers' revisions. The earlier rule on urgent switches cost 45 passes, and this one 11 more. To win them back, the behaviour of both models would have to be compared. That is not built.
+and the text cannot tell that from the testers' revisions. The earlier rule on urgent switches cost 45 passes, and this one 11 more. To win them back, the behaviour of both models would have to be compared. That [came later](trial-of-handovers.md).
 Neither plant has a `fair` or `rare` line, so these nights say nothing about that rule.
 
 **Tried and left out.** One rule excused urgent switches if only intervals differed, and both checks had the same configurations, `never_fires` and `vacuous_property`. It passed 33 of that night, and all cases.
-But a timer that moves a step into a mode that asks less would pass too, and no tester had tried it. `Share.neverFired` for each configuration would be better evidence, if results held it. `RetimingTest` is expected to fail.
+But a timer that moves a step into a mode that asks less would pass too, and no tester had tried it. `Share.neverFired` for each configuration would be better evidence, if results held it.
 
 ## What went wrong
 
@@ -45,6 +45,6 @@ But a timer that moves a step into a mode that asks less would pass too, and no 
 
 - Instances that share only time. One can stop the other's clocks only by a time lock, which is a finding of its own.
 - Whether a configuration is entered at all. Another rule asks that it still is.
-- A top-level property is not guarded against urgent switches out of a configuration in which it reads no place or step, as with `in A leads to in B` or `live`.
+- A top-level property was [at first](bugs/gate5-property-of-modes-left-behind.md) not guarded in a configuration in which it reads no place or step.
 
 The work grows with the square of the number of modes that urgent switches with `keep` join.

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.testing.KnownIssue;
 
 final class RetimingTest {
     /** Urgent switches hand the whole line between two modes, of which one has an invariant. */
@@ -19,6 +20,21 @@ final class RetimingTest {
             urgent switch open : Pressing -> Loading when press.idle keep all
             initial Loading
             """;
+
+    @Test
+    @KnownIssue(because = "a new mode's urgent switches are judged by the texts alone", failsWith = "a mode of rest")
+    void aHarmlessModeWithAnUrgentWayOutPasses(@TempDir Path folder) {
+        String resting = """
+                configuration Resting extends Loading { }
+                switch rest : Loading -> Resting when press.idle keep all
+                urgent switch wake : Resting -> Pressing when not press.idle keep all
+                """;
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.verdict(PLANT, PLANT + resting))
+                    .as("a mode of rest")
+                    .isEqualTo(Verdict.NOTHING_NEW);
+        }
+    }
 
     @Test
     void aHarmlessEditOfATimerPassesBesideUrgentSwitches(@TempDir Path folder) {

@@ -4,7 +4,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -64,8 +64,8 @@ final class ProbeCheck {
                             claim.scope().isLocal() ? nets.get(where).name() : null));
             }
         });
-        List<Configuration> probed = Streams.mapWithIndex(
-                        nets.stream(), (net, index) -> withOwnNames(net, invariants.get((int) index)))
+        List<Configuration> probed = IntStream.range(0, nets.size())
+                .mapToObj(index -> withOwnNames(nets.get(index), invariants.get(index)))
                 .toList();
         Model model = parsed.model();
         return new ParsedModel(

@@ -19,6 +19,17 @@ A task whose traces lack room is no longer bound by `--spread`, and a full disk 
 **Tests.** `TraceNodesTest`, `GraphReuseTest.thatSearchAsksForMoreMemoryAndTheKeptGraphsVerdictStandsMeanwhile`, and in `TraceMemoryTest`, `aDiskThatFillsDuringTheSearchBackwardsEndsTheAttempt` and
 `anAttemptOnDiskAsksForMoreMemoryIfAnotherTaskTakesItsOwnAfterEachCount`. Each was seen to fail before. The fifth way has no test.
 
+**On real nodes** of 600 MB, with `--spread 2` and no faults:
+
+| Build | Nodes and disks | Result |
+|---|---|---|
+| Before | Five of 1.4 GB | Attempts failed at the limit for a disk. No result after 21 minutes, when it was stopped. |
+| After | Five of 1.4 GB | It took all five, and twice failed at that limit, of which its three checkpoints take half. It was stopped. |
+| After | Eight of 2 GB, as in the audit | The trace, after 399 s |
+
+**What the fix broke.** A trace that another run had given counted as missing. That had only cost some counts, and now failed the attempt, as `SharedVerdictsTest` showed.
+`TraceMemoryTest.aTraceThatAnotherRunHasGivenMeanwhileIsNotMissing` holds the repair.
+
 **Cost.** A trace that fits nowhere holds its verdict up for a few more counts. `--time-limit` gives the verdict sooner.
 
 **Wrong guess.** The time allowed for traces is not shorter after a restart, since a checkpoint carries the processor time.

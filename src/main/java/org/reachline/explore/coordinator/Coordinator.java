@@ -361,7 +361,7 @@ public final class Coordinator extends Actor {
             if (complete && lackOfClaim != null) {
                 handle.showInterim(outcome);
                 giveUp(lackOfClaim);
-            } else if (ownersSeekPaths && outcome.missingPaths() > 0 && !tracesAreOverdue()) {
+            } else if (ownersSeekPaths && lacksPaths(outcome) && !tracesAreOverdue()) {
                 seekPathsAgain(outcome, roomier);
             } else {
                 leave();
@@ -390,6 +390,15 @@ public final class Coordinator extends Actor {
                     "out of memory in the search for traces",
                     lacking.witnesses()));
         }
+    }
+
+    /** The traces that other runs have given do not count. */
+    private boolean lacksPaths(Outcome outcome) {
+        return outcome.missingPaths()
+                > IntStream.range(0, outcome.verdicts().size())
+                        .filter(claim -> outcome.verdicts().get(claim).lacksTrace()
+                                && handle.sharing().isSettled(claim))
+                        .count();
     }
 
     private boolean tracesAreOverdue() {

@@ -1,5 +1,7 @@
 package org.reachline.states.part;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +19,7 @@ public final class LoneStates {
         int[] timed = Arrays.stream(places).filter(place -> stops[place] > 0).toArray();
         PlaceGroup all = new PlaceGroup(
                 places, _ -> Arrays.stream(marking).asLongStream().toArray());
-        return Iterators.getOnlyElement(new GraphPartCutter(
+        return requireNonNull(Iterators.getOnlyElement(new GraphPartCutter(
                 cutter -> {
                     cutter.add(0, new long[1], 0);
                     return false;
@@ -26,6 +28,6 @@ public final class LoneStates {
                         Arrays.stream(timed).filter(place -> marking[place] > 0).count()),
                 _ -> List.of(new PackedField(0, 0, all)),
                 _ -> timed,
-                Integer.MAX_VALUE));
+                Integer.MAX_VALUE)));
     }
 }

@@ -17,8 +17,10 @@ import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
+import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
@@ -93,6 +95,35 @@ class TraceMemoryTest {
         assertThat(exploration.outcome()).as("the call for more memory").isCompletedExceptionally();
         assertThat(exploration.outcome().exceptionNow()).hasMessage("out of memory in the search for traces");
         assertThat(exploration.interim().orElseThrow().missingPaths()).isOne();
+    }
+
+    @Test
+    void aTraceThatAnotherRunHasGivenMeanwhileIsNotMissing() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Counter { place left = 5, done  transition count : left -> done }
+                configuration Grid { instance a : Counter  instance b : Counter }
+                property stays : AG a.left  property back : AG EF b.left"""));
+        Task grid = Task.of(parsed.model())
+                .withClaims(parsed.properties().stream().map(Property::claim).toList());
+        SearchSimulation world = new SearchSimulation(1, grid, 0, 2);
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        exploration.shareClaims(new ClaimSharing() {
+            @Override
+            public boolean isSettled(int claim) {
+                return claim == 0
+                        && exploration
+                                .interim()
+                                .filter(known -> known.undecidedClaims() == 0)
+                                .isPresent();
+            }
+        });
+
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).isCompleted();
+        assertThat(exploration.outcome().resultNow().verdicts().getFirst().lacksTrace())
+                .as("the verdict of the first count stands")
+                .isTrue();
     }
 
     /** Smaller slices are no remedy for that, and other nodes are. */

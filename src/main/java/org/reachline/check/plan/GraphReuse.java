@@ -51,6 +51,9 @@ final class GraphReuse {
             results.noteUnkept(dynamics);
         } else {
             boolean composed = answer.source() == Source.COMPOSED;
+            if (composed) {
+                results.noteComposed(dynamics);
+            }
             results.storeGraph(
                     dynamics,
                     new KeptGraph(
@@ -63,9 +66,10 @@ final class GraphReuse {
         }
     }
 
-    /** Whether a graph is kept that composition has made. */
+    /** Whether a graph is kept that composition has made. A later search of the same states does not undo that. */
     boolean isComposed(Task task) {
-        return results.graph(TaskDynamics.of(task)).filter(KeptGraph::composed).isPresent();
+        TaskDynamics dynamics = TaskDynamics.of(task);
+        return results.wasComposed(dynamics) && results.graph(dynamics).isPresent();
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task, or does not fit. An answer may lack traces. */

@@ -14,7 +14,7 @@ public record RunRequest(
         byte[] task, CheckOptions options, List<String> claimNames, TaskQuestions questions, boolean patient) {
 
     /** Returns a request whose run serves identical tasks alone. */
-    static RunRequest exactly(byte[] task, CheckOptions options, List<String> claimNames) {
+    public static RunRequest exactly(byte[] task, CheckOptions options, List<String> claimNames) {
         return new RunRequest(task, options, claimNames, TaskQuestions.NONE, false);
     }
 

@@ -31,6 +31,7 @@ final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 4 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] GRAPH = "graph 5 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] COMPOSED = "composed 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
@@ -98,6 +99,16 @@ final class StoredResults implements AutoCloseable {
     /** The note has a key of its own, so that it never replaces a graph. Blocks until it is stored. */
     void noteUnkept(TaskDynamics dynamics) {
         pieces.put(Bytes.concat(UNKEPT, dynamics.bytes()), new byte[0]);
+    }
+
+    /** Tells whether a composition of these dynamics has kept its graph, whichever task's graph has replaced that. */
+    boolean wasComposed(TaskDynamics dynamics) {
+        return pieces.get(Bytes.concat(COMPOSED, dynamics.bytes())).isPresent();
+    }
+
+    /** Blocks until it is stored. */
+    void noteComposed(TaskDynamics dynamics) {
+        pieces.put(Bytes.concat(COMPOSED, dynamics.bytes()), new byte[0]);
     }
 
     Optional<StageReuse.KeptStage> stage(Stage stage) {

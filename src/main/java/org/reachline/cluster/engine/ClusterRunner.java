@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
@@ -59,6 +60,12 @@ public final class ClusterRunner implements TaskRunner {
     /** The answered requests whose graphs a fault may have cost. */
     private final Set<Scoped> lostGraphs = ConcurrentHashMap.newKeySet();
 
+    /** The requests that the store has answered, at a time when it had their graphs. */
+    private final Set<Scoped> reusedGraphs = ConcurrentHashMap.newKeySet();
+
+    /** The requests whose runs have kept their graphs, unless the store had no room. */
+    private final Set<Scoped> computedGraphs = ConcurrentHashMap.newKeySet();
+
     private final Multiset<Scoped> repeats = ConcurrentHashMultiset.create();
 
     private record Scoped(RunRequest request, String scope) {}
@@ -84,9 +91,20 @@ public final class ClusterRunner implements TaskRunner {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
-        TaskRun run = AssembledRun.start(task, options, claimNames, planner, this::ask, lookups);
+        Scoped whole = new Scoped(RunRequest.exactly(task, options, claimNames), "");
+        if (options.keepGraph()) {
+            reusedGraphs.add(whole);
+        }
+        Function<RunRequest, TaskRun> unlessStored = request -> {
+            reusedGraphs.remove(whole);
+            return ask(request);
+        };
+        TaskRun run = AssembledRun.start(task, options, claimNames, planner, unlessStored, lookups);
         unanswered.add(run);
         var _ = run.answer().whenComplete((_, failure) -> {
+            if (failure != null) {
+                reusedGraphs.remove(whole);
+            }
             if (failure == null || !isFullHeap(failure)) {
                 unanswered.remove(run);
             }
@@ -124,11 +142,32 @@ public final class ClusterRunner implements TaskRunner {
     private CompletableFuture<Boolean> keepGraph(
             Model model, List<CoveringTask> cover, int retries, CompletableFuture<?> wanted) {
         return planner.keepGraph(model, cover)
+                .thenApplyAsync(this::noteLossesUnless, lookups)
                 .thenCompose(kept -> kept || retries == GraphRetries.MOST || wanted.isDone() || !suspectsFault()
                         ? CompletableFuture.completedFuture(kept)
                         : CompletableFuture.completedFuture(null)
                                 .thenComposeAsync(_ -> repeatLostGraphs(wanted), graphRetries.after(retries, lookups))
                                 .thenCompose(_ -> keepGraph(model, cover, retries + 1, wanted)));
+    }
+
+    /** Finds the graphs that have left the store since their answers came. One that the job has computed is worth repeating only after a fault. */
+    private boolean noteLossesUnless(boolean kept) {
+        if (!kept) {
+            noteLossesAmong(reusedGraphs);
+            if (graphRetries.storeIsDisturbed().getAsBoolean()) {
+                noteLossesAmong(computedGraphs);
+            }
+        }
+        return kept;
+    }
+
+    private void noteLossesAmong(Set<Scoped> answered) {
+        for (Scoped one : answered) {
+            if (!planner.hasKeptGraph(one.request().task())) {
+                answered.remove(one);
+                lostGraphs.add(one);
+            }
+        }
     }
 
     private boolean suspectsFault() {
@@ -217,6 +256,9 @@ public final class ClusterRunner implements TaskRunner {
                 }
                 if (!options.keepGraph() || !mayYetKeepGraph(reply, given, task)) {
                     lostGraphs.remove(origin);
+                    if (options.keepGraph() && given.outcome().complete()) {
+                        computedGraphs.add(origin);
+                    }
                     answer.complete(given);
                 } else if (scope.isEmpty() && !graphRetries.storeIsDisturbed().getAsBoolean()) {
                     withoutGraph = Optional.of(given);

@@ -411,6 +411,20 @@ final class GraphReuseTest {
     }
 
     @Test
+    void aComposedGraphStaysKeptWhenAnotherCheckSearchesItsTask() {
+        byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
+        plan(task, keeping(CheckOptions.Method.COMPOSE), store, memory);
+
+        for (CheckOptions search : List.of(forcing(CheckOptions.Method.EXPLORE), ON_THREE_OWNERS)) {
+            plan(task, search, store, memory);
+
+            try (Planner planner = new Planner(store, memory)) {
+                assertThat(planner.hasKeptGraph(task)).isTrue();
+            }
+        }
+    }
+
+    @Test
     void anEditDownstreamOfOneWaySwitchesComputesNothingUpstreamAgain() {
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 3; seed++) {
             Random random = new Random(seed);

@@ -2,6 +2,8 @@ package org.reachline.cluster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +12,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
+import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.plan.Planner;
@@ -23,11 +27,14 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.FolderStore;
+import org.reachline.platform.store.Folders;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
@@ -237,6 +244,42 @@ final class ClusterRunnerTest {
     @KnownIssue(because = "a run is named by the options that can end it early", failsWith = "the runs of both jobs")
     void jobsShareARunWhateverTheirLimitsOfStates() {
         assertSharesARun(2_000, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGraphThatLeavesTheStoreBeforeItsJobEndsIsAskedForAgain(boolean reused, @TempDir Path folder)
+            throws IOException {
+        Store store = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
+        MemoryPool memory = new MemoryPool(1 << 28);
+        Runnable compose = () -> {
+            try (Planner worker = new Planner(store, memory)) {
+                CheckOptions options = KEEPING.keepingGraph(CheckOptions.Method.COMPOSE);
+                worker.start(task, options, RunRole.forcedBy(options), LocalExplorer.group(1), _ -> {
+                            throw new AssertionError("a search");
+                        })
+                        .answer()
+                        .join();
+            }
+        };
+        onAsking = () -> {
+            compose.run();
+            reply(false, true);
+        };
+        if (reused) {
+            compose.run();
+        }
+        try (Planner driver = new Planner(store, memory)) {
+            ClusterRunner runner = new ClusterRunner(
+                    "job", leader, driver, Runnable::run, new GraphRetries(() -> !reused, Duration.ZERO));
+            assertThat(runner.start(task, KEEPING).answer()).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(runs).hasSize(reused ? 0 : 1);
+
+            Folders.deleteIfExists(folder.resolve("store"));
+
+            assertThat(keepGraph(runner)).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+            assertThat(runs).hasSize(reused ? 1 : 2);
+        }
     }
 
     @Test

@@ -8,12 +8,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
+import org.reachline.model.Property;
 import org.reachline.model.Switch;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
@@ -36,6 +38,10 @@ record PropertyVerdicts(
     private static final String TIME_LOCK =
             "time can stop for good in %s: steps without a delay go on for ever, so no timer runs out and what would follow is not checked";
 
+    /** A query takes the place of the properties that these warn of. */
+    private static final Set<Allowance> ABOUT_OWN_PROPERTIES =
+            Set.of(Allowance.VACUOUS_PROPERTY, Allowance.ABSENT_PLACE);
+
     /** Leaves out a property that is not known to hold or to fail. */
     List<PropertyResult> judge(
             List<Warning> warnings, List<PropertyResult> lostEvents, List<UndecidedProperty> doubts) {
@@ -50,6 +56,9 @@ record PropertyVerdicts(
         }
         failures.keySet().removeIf(parsed.findingRules()::allows);
         parsed.findingRules().denied().forEach(kind -> failures.put(kind, denied(kind, warnings)));
+        if (parsed.properties().stream().anyMatch(Property::isQuery)) {
+            failures.keySet().removeAll(ABOUT_OWN_PROPERTIES);
+        }
         doubts.forEach(doubt -> failures.remove(doubt.what(), List.of()));
         return failures.entrySet().stream()
                 .map(entry -> PropertyResult.of(entry.getKey().word(), entry.getValue()))

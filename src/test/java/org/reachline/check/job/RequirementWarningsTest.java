@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.Model;
@@ -101,6 +102,26 @@ final class RequirementWarningsTest {
 
         assertThat(subjects(check(text))).containsExactly("vacuous_property lamp.burns");
         assertThat(subjects(check(text + "switch fill : Dry -> Filled"))).isEmpty();
+    }
+
+    @Test
+    void aQueryGivesNoVerdictOnTheWarningsOfThePropertiesThatItReplaces() {
+        String text = LINE + """
+                configuration Night { instance door : Door  instance press2 : Press(1) }
+                switch evening : Day -> Night  switch reset : Day -> Day keep door
+                property p : AG (press.alarm implies door.shut)
+                deny vacuous_property  deny not_kept  deny absent_place
+                """;
+        ParsedModel query = ModelReader.parse(Models.sources(text).withQuery("door.shut"));
+
+        try (LocalChecker checker = new LocalChecker(data, 1, 1 << 28)) {
+            Result.Complete result = check(checker, query, CheckOptions.Method.AUTO);
+
+            assertThat(result.properties())
+                    .extracting(PropertyResult::name)
+                    .doesNotContain("vacuous_property", "absent_place");
+            assertThat(result.propertyFailures().map(PropertyResult::name)).containsOnly("not_kept");
+        }
     }
 
     @Test

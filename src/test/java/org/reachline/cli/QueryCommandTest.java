@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.language.Sources;
+import org.reachline.testing.Models;
 
 /** A query reads its names and the model as a property would, and has the same doubts. */
 final class QueryCommandTest {
@@ -63,6 +66,14 @@ final class QueryCommandTest {
     void aNetsTransitionIsNamedByItsWholeId(String formula, String holds) throws IOException {
         assertThat(ModelOnDisk.of(folder, NET.formatted("")).answer(0, formula).path("holds"))
                 .hasToString(holds);
+    }
+
+    @Test
+    void theIgnoredToolsOfAQueryAreAddedToThoseOfItsJob() {
+        Sources job = Models.sources(Models.PUSHER).ignoringToolData(List.of("A"));
+
+        assertThat(job.ignoringToolData(List.of("B")).withQuery("true").asked().ignoreToolData())
+                .containsExactly("A", "B");
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +62,11 @@ public record Questions(
         return new Questions(formulas, query, true, constants, ignoreToolData);
     }
 
+    /** The tools are added to any that are ignored already. */
     Questions ignoring(List<String> tools) {
-        return new Questions(formulas, query, knownByName, constants, tools);
+        List<String> all =
+                Stream.concat(ignoreToolData.stream(), tools.stream()).toList();
+        return new Questions(formulas, query, knownByName, constants, all);
     }
 
     /** The values replace any that were set for the same constants. */

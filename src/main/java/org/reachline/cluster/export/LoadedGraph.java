@@ -2,7 +2,6 @@ package org.reachline.cluster.export;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -90,10 +89,16 @@ final class LoadedGraph implements AutoCloseable {
                 .edges();
     }
 
-    /** Returns some bytes of files that are made, and forgets those with their last. */
+    /**
+     * Returns some bytes of files that are made, and forgets those with their last. Another export that wants them too is told to ask
+     * again, and then gets the same bytes made anew.
+     */
     StretchReply take(IdRange ids, long offset) {
-        Stretch stretch = requireNonNull(stretches.get(ids), "the stretch has been given away");
-        long edges = stretch.edges().resultNow();
+        Stretch stretch = stretches.get(ids);
+        if (stretch == null || !stretch.edges().isDone()) {
+            return new StretchReply.Working();
+        }
+        long edges = stretch.edges().join();
         List<ScratchFile> files = stretch.files();
         int index = 0;
         long start = offset;

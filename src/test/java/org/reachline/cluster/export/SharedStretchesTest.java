@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -102,16 +103,30 @@ class SharedStretchesTest {
     }
 
     @Test
+    void exportsThatAskForAStretchTogetherAllGetIt() {
+        startNode("a", store);
+        assertThat(answer(new StretchRequest("a", "job", new GraphStretches(graph).graph(), null, 0)))
+                .isInstanceOf(StretchReply.Loaded.class);
+        StretchWriter alone = new GraphStretches(graph);
+
+        for (IdRange ids : new IdRange(0, graph.states()).split(graph.states() / 5)) {
+            long length = filesOf(alone, ids).stream()
+                    .mapToLong(file -> file instanceof ByteBuffer bytes ? bytes.remaining() : 0)
+                    .sum();
+            StretchRequest lastByte = new StretchRequest("a", "job", alone.graph(), ids, length - 1);
+
+            assertThat(Parallel.map(Collections.nCopies(3, lastByte), 3, this::answer))
+                    .hasOnlyElementsOfType(StretchReply.Bytes.class);
+        }
+    }
+
+    @Test
     void aNodeMakesNoFilesOfAnotherGraph() {
         startNode("a", store);
 
         assertThat(relay(new StretchRequest("a", "job", "other", new IdRange(0, 1), 0)))
                 .isInstanceOf(StretchReply.Declined.class);
-        StretchReply reply;
-        do {
-            reply = relay(new StretchRequest("a", "job", "other", null, 0));
-        } while (reply instanceof StretchReply.Working);
-        assertThat(reply)
+        assertThat(answer(new StretchRequest("a", "job", "other", null, 0)))
                 .isInstanceOfSatisfying(
                         StretchReply.Declined.class,
                         declined -> assertThat(declined.cause()).contains("other ids"));
@@ -119,6 +134,14 @@ class SharedStretchesTest {
 
     private void startNode(String name, Store own) {
         servers.add(new StretchServer(network.join(name), new PartStore(own), means()));
+    }
+
+    private StretchReply answer(StretchRequest request) {
+        StretchReply reply;
+        do {
+            reply = relay(request);
+        } while (reply instanceof StretchReply.Working);
+        return reply;
     }
 
     private StretchReply relay(StretchRequest request) {

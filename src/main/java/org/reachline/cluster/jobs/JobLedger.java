@@ -189,7 +189,8 @@ public final class JobLedger {
     /** Ends a job with no verdict, unless it has ended. */
     public void abandon(LedgerEntry entry, Status status, String error) {
         JobRecord job = entry.job();
-        end(entry, JobEnding.of(new Result.Unanswered(job.model(), job.id(), status, error)));
+        boolean compared = status == Status.FAILED && spec(job).sources().holdOldModel();
+        end(entry, JobEnding.unanswered(new Result.Unanswered(job.model(), job.id(), status, error), compared));
     }
 
     public Optional<LedgerEntry> find(String id) {

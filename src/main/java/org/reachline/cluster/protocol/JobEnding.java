@@ -1,6 +1,8 @@
 package org.reachline.cluster.protocol;
 
+import java.util.List;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 
 /**
@@ -17,10 +19,22 @@ public record JobEnding(Status status, Packed verdicts, Packed result) {
                 new JobEnding(result.status(), Packed.ofValue(JobOutline.of(result)), Packed.ofCargo(result));
         if (ending.size() > SessionMessage.MAX_CARGO_BYTES) {
             String error = "the result is too large for the cluster to store; check this model on one machine";
-            return of(LongTraces.fewer(result)
-                    .orElseGet(() -> new Result.Unanswered(result.model(), result.job(), Status.FAILED, error)));
+            return LongTraces.fewer(result)
+                    .map(JobEnding::of)
+                    .orElseGet(() -> unanswered(
+                            new Result.Unanswered(result.model(), result.job(), Status.FAILED, error),
+                            result.against() != null));
         }
         return ending;
+    }
+
+    /** Packs a result without findings. A job that was to be {@code compared} with an old model gets a comparison that vouches for nothing. */
+    public static JobEnding unanswered(Result.Unanswered result, boolean compared) {
+        return of(
+                compared
+                        ? RevisionComparison.unfinished(List.of(), result.error())
+                                .addedTo(result)
+                        : result);
     }
 
     public int size() {

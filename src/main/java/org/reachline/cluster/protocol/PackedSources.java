@@ -121,13 +121,25 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     /** Whether they are those of a query. Needs the first part. */
     public boolean holdQuery() {
         try {
-            Questions questions = requireNonNull(parts.getFirst().content())
-                    .unpack(Contents.class)
-                    .questions();
+            Questions questions = contents().questions();
             return questions != null && questions.query() != null;
         } catch (RuntimeException _) {
             return false; // Such a job is invalid.
         }
+    }
+
+    /** Whether an old model follows the model's own parts. Needs the first part. */
+    public boolean holdOldModel() {
+        try {
+            requireFitsUnpacked();
+            return parts.size() - 1 > contents().chunks();
+        } catch (RuntimeException _) {
+            return false; // Such a job is invalid.
+        }
+    }
+
+    private Contents contents() {
+        return requireNonNull(parts.getFirst().content()).unpack(Contents.class);
     }
 
     private static Sources unpack(Iterator<Packed> next) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
+import org.reachline.check.Status;
 import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
@@ -106,6 +110,24 @@ class JobLedgerTest {
                 new LedgerLimits(10, 10, 95_000, 1 << 30, RETENTION),
                 job -> submission("k".repeat(4_000) + job, oneFile(10)),
                 10);
+    }
+
+    @Test
+    void aJobThatIsGivenUpIsUnsureOfItsOldModelIfItHasOne() throws IOException {
+        Sources compared = new Sources("main", Map.of("main", new byte[] {1}), Map.of(), oneFile(10));
+        try (TestLedger ledger = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
+            for (Sources sources : List.of(compared, oneFile(200_000))) {
+                for (Status status : List.of(Status.FAILED, Status.CANCELLED)) {
+                    LedgerEntry entry = ledger.open(submission(status + " " + sources.storedBytes(), sources));
+                    ledger.end(entry, status, "no node");
+
+                    Result result = ledger.jobs.endings().result(entry.job()).unpack(Result.class);
+                    assertThat(Optional.ofNullable(result.against()).map(against -> against.verdict(status)))
+                            .isEqualTo(Optional.of(RevisionComparison.Verdict.UNSURE)
+                                    .filter(_ -> sources.against() != null && status == Status.FAILED));
+                }
+            }
+        }
     }
 
     @Test

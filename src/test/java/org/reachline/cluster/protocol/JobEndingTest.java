@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 
 class JobEndingTest {
@@ -32,6 +34,19 @@ class JobEndingTest {
         assertThat(stored.error()).isEqualTo("its own error");
         assertThat(stored.counterexamples().getFirst().traceLeftOut()).contains("12 MiB");
         assertThat(stored.counterexamples().getLast()).isEqualTo(SHORT);
+    }
+
+    @Test
+    void aComparisonThatIsTooLargeToStoreIsLeftUnfinished() {
+        Result result = RevisionComparison.unfinished(randomNames(7_000), "a cause")
+                .addedTo(new Result.Unanswered("model", "job", Status.FAILED, "its own error"));
+
+        assertThat(Optional.ofNullable(JobEnding.of(result)
+                                .result()
+                                .unpack(Result.class)
+                                .against())
+                        .flatMap(RevisionComparison::whyUnfinished))
+                .hasValueSatisfying(cause -> assertThat(cause).contains("too large"));
     }
 
     @Test

@@ -9,7 +9,6 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -62,7 +61,7 @@ public final class FolderStore implements Store {
         try {
             Optional<byte[]> value =
                     read(file).filter(entry -> Arrays.equals(entry.key(), key)).map(EntryFormat.Entry::value);
-            setLastUse(file, Instant.now());
+            SizeLimit.setLastUse(file, Instant.now());
             return value;
         } catch (IOException missing) {
             return Optional.empty();
@@ -139,7 +138,7 @@ public final class FolderStore implements Store {
         hidden.lock();
         try {
             if (key != null && entry(key).equals(file) && !Files.exists(file) && write(file, exported)) {
-                setLastUse(file, Instant.now().minusMillis(value.unusedMillis()));
+                SizeLimit.setLastUse(file, Instant.now().minusMillis(value.unusedMillis()));
             }
             return Files.exists(file);
         } finally {
@@ -149,7 +148,7 @@ public final class FolderStore implements Store {
 
     /** Puts a value first in line for eviction, until it is used again. */
     void evictFirst(String name) {
-        setLastUse(entry(name), Instant.EPOCH);
+        SizeLimit.setLastUse(entry(name), Instant.EPOCH);
     }
 
     /** Tells whether the last write failed, as on a full disk. */
@@ -164,14 +163,6 @@ public final class FolderStore implements Store {
             Files.deleteIfExists(file);
         }
         return entry;
-    }
-
-    private static void setLastUse(Path file, Instant time) {
-        try {
-            Files.setLastModifiedTime(file, FileTime.from(time));
-        } catch (IOException evictedOrReadOnly) {
-            // That changes only the order of eviction.
-        }
     }
 
     private Path entry(String name) {

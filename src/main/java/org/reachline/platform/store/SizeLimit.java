@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class SizeLimit {
 
     private static final Pattern FINGERPRINT = Pattern.compile("[0-9a-f]{64}");
 
+    private static final Comparator<FileUse> NEWEST_FIRST =
+            Comparator.comparing(FileUse::used).reversed();
+
     private final Path folder;
     private final Path ledger;
     private final long limitBlocks;
@@ -39,7 +43,11 @@ final class SizeLimit {
     /** The last use of the newest value that this process has evicted. */
     private volatile Instant evictedUpTo = Instant.MIN;
 
-    record FileUse(Path path, long blocks, Instant used) {}
+    record FileUse(Path path, long blocks, Instant used) {
+        boolean isPartial() {
+            return path.toString().endsWith(DurableFiles.PARTIAL_SUFFIX);
+        }
+    }
 
     SizeLimit(Path folder, long limitBytes) {
         this.folder = folder;
@@ -65,22 +73,65 @@ final class SizeLimit {
 
     /** Whether a value that was last used then is newer than all that have had to go. */
     boolean wouldKeep(Instant used) {
-        return used.isAfter(evictedUpTo);
+        return used.isAfter(lastEvictedUse());
+    }
+
+    /** A date from before the clock was set back says nothing of today's values. */
+    private Instant lastEvictedUse() {
+        Instant last = evictedUpTo;
+        return last.isAfter(Instant.now()) ? Instant.MIN : last;
     }
 
     private void sweep(long keptBlocks) throws IOException {
-        List<FileUse> files = list();
-        files.sort(Comparator.comparing(FileUse::used).reversed());
+        List<FileUse> files = withoutFutureDates(list(), keptBlocks / 2);
+        files.sort(NEWEST_FIRST);
         Instant leftoverBefore = Instant.now().minus(LEFTOVER_AGE);
         long blocks = 0;
         for (FileUse file : files) {
-            boolean leftover = file.path().toString().endsWith(DurableFiles.PARTIAL_SUFFIX)
-                    && file.used().isBefore(leftoverBefore);
+            boolean leftover = file.isPartial() && file.used().isBefore(leftoverBefore);
             blocks += leftover ? 0 : file.blocks();
             if (leftover || blocks > keptBlocks) {
                 Files.deleteIfExists(file.path());
-                evictedUpTo = leftover ? evictedUpTo : Comparators.max(evictedUpTo, file.used());
+                evictedUpTo = leftover ? evictedUpTo : Comparators.max(lastEvictedUse(), file.used());
             }
+        }
+    }
+
+    /**
+     * Dates anew the files that a fast clock has dated, which would otherwise outlast all new ones. Their true age is not known, so they
+     * go behind the newest others, up to some blocks.
+     */
+    private List<FileUse> withoutFutureDates(List<FileUse> listed, long blocksAhead) throws IOException {
+        // A file server dates new files by its own clock, as it has just done with the ledger.
+        Instant now =
+                Comparators.max(Instant.now(), Files.getLastModifiedTime(ledger).toInstant());
+        List<FileUse> files = new ArrayList<>(listed);
+        files.removeIf(file -> file.used().isAfter(now));
+        files.sort(NEWEST_FIRST);
+        Instant behind = now;
+        long blocks = 0;
+        for (FileUse file : files) {
+            if (blocks > blocksAhead) {
+                break;
+            }
+            blocks += file.blocks();
+            behind = file.used().minusSeconds(1);
+        }
+        for (FileUse file : listed) {
+            if (file.used().isAfter(now)) {
+                Instant used = file.isPartial() ? now : behind;
+                setLastUse(file.path(), used);
+                files.add(new FileUse(file.path(), file.blocks(), used));
+            }
+        }
+        return files;
+    }
+
+    static void setLastUse(Path file, Instant time) {
+        try {
+            Files.setLastModifiedTime(file, FileTime.from(time));
+        } catch (IOException evictedOrReadOnly) {
+            // That changes only the order of eviction.
         }
     }
 

@@ -7,8 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +95,23 @@ final class FolderStoreTest {
         Store store = new FolderStore(Files.createFile(folder.resolve("file")), LIMIT_BYTES);
         store.put(KEY, VALUE);
         assertThat(store.get(KEY)).isEmpty();
+    }
+
+    @Test
+    void valuesDatedByAFastClockMakeRoomForNewOnes() throws IOException {
+        for (int index = 0; index < 30; index++) {
+            store().put(bytes("early " + index), new byte[50_000]);
+        }
+        for (Path file : files(FolderStore.ENTRY_SUFFIX)) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().plus(Duration.ofDays(365))));
+        }
+
+        for (int index = 0; index < 12; index++) {
+            store().put(bytes("new " + index), new byte[50_000]);
+        }
+
+        assertThat(IntStream.range(0, 12))
+                .allMatch(index -> store().get(bytes("new " + index)).isPresent());
     }
 
     @Test

@@ -205,7 +205,9 @@ class TokensTest {
                         result instanceof Result.Pending || result.job().isEmpty());
         assertThat(check.get().out()).contains("revoked");
         stop();
-        assertThat(run("submit", "./endless.tnces", OPERATOR).expect(3).err()).contains("its job is ");
+        assertThat(run("submit", "./endless.tnces", OPERATOR).expect(3).err())
+                .contains("this model was not sent")
+                .doesNotContain("job");
     }
 
     /** With the note in its machine's memory, the member would not start on an older disk at all. */

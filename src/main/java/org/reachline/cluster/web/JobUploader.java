@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.reachline.cluster.LostReplyException;
 import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.platform.store.Cbor;
 
@@ -38,7 +40,12 @@ final class JobUploader {
     void upload(List<JobUploads.Pending> jobs) {
         List<JobUploads.Pending> open = jobs;
         for (Round round : Round.values()) {
-            open = open.isEmpty() ? open : upload(open, round);
+            try {
+                open = open.isEmpty() ? open : upload(open, round);
+            } catch (UnavailableException silence) {
+                // An earlier round may have had a try whose reply was lost.
+                throw round == Round.FEW_NEW_PARTS ? silence : new LostReplyException(silence);
+            }
         }
         open.forEach(job -> job.id().completeExceptionally(new RefusedException("the cluster did not take its files")));
     }

@@ -102,8 +102,7 @@ final class JobUploads implements AutoCloseable {
             bytes += batch.getLast().spec().size();
         }
         if (unreachable != null) {
-            UnavailableException unsent = new UnavailableException(unreachable + "; this model was not sent");
-            batch.forEach(job -> job.id().completeExceptionally(unsent));
+            failAsUnsent(batch);
             return;
         }
         try {
@@ -116,14 +115,14 @@ final class JobUploads implements AutoCloseable {
                     .completeExceptionally(new LostJobException(job.spec().id(), failure)));
         } catch (UnavailableException silence) {
             unreachable = silence.getMessage();
-            // It may be only the reply that was lost.
-
-            batch.forEach(job -> job.id()
-                    .completeExceptionally(new UnavailableException(
-                            silence.getMessage() + "; if the model has arrived all the same, its job is "
-                                    + job.spec().id())));
+            failAsUnsent(batch);
         } catch (RuntimeException | Error failure) {
             batch.forEach(job -> job.id().completeExceptionally(failure));
         }
+    }
+
+    private void failAsUnsent(List<Pending> batch) {
+        UnavailableException unsent = new UnavailableException(unreachable + "; this model was not sent");
+        batch.forEach(job -> job.id().completeExceptionally(unsent));
     }
 }

@@ -5,6 +5,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -80,6 +81,16 @@ class ArchitectureTest {
     void everyPackageSaysItsJob() {
         assertThat(PRODUCT.stream().map(JavaClass::getPackageName).distinct())
                 .allMatch(name -> Files.exists(Path.of("src/main/java", name.replace('.', '/'), "package-info.java")));
+    }
+
+    @Test
+    void commandsThatWaitForNodesDoNotCountTheirOwnSuspension() {
+        noClasses()
+                .that()
+                .haveNameMatching(".*\\.(Launch|LocalCluster|GraphLoader|MemberCall|RecoveryCommand|OperatorCalls)")
+                .should()
+                .callMethod(Stopwatch.class, "createStarted")
+                .check(PRODUCT);
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.OtherProtocolException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.ServiceFailure;
@@ -64,7 +65,7 @@ final class OperatorCalls {
 
     /** Waits until there is a leader, and returns a census that shows it. */
     Census awaitLeader(Collection<Peer> nodes) throws IOException, InterruptedException {
-        Stopwatch time = Stopwatch.createStarted();
+        Stopwatch time = AwakeClock.startWatch();
         do {
             Census census = census(nodes);
             if (census.leader().isPresent()) {

@@ -28,6 +28,7 @@ import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.RunStanding;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -61,7 +62,7 @@ final class RecoveryCommand {
     Recovery run(boolean mayStartEmpty) throws IOException, InterruptedException {
         Census census = new Census(new HashMap<>());
         Optional<Roster> newest = Optional.empty();
-        Stopwatch time = Stopwatch.createStarted();
+        Stopwatch time = AwakeClock.startWatch();
         for (int look = 0;
                 look < LEAST_LOOKS
                         || (mayResume(census, newest) && time.elapsed().compareTo(TIME_TO_RESUME) < 0);
@@ -237,7 +238,7 @@ final class RecoveryCommand {
     private List<Peer> awaitOutcome(Roster list, List<Peer> holders, boolean needsAll)
             throws IOException, InterruptedException {
         Set<Peer> asked = Sets.union(Set.copyOf(list.group().members()), Set.copyOf(holders));
-        for (Stopwatch time = Stopwatch.createStarted(); ; Thread.sleep(OperatorCalls.PAUSE)) {
+        for (Stopwatch time = AwakeClock.startWatch(); ; Thread.sleep(OperatorCalls.PAUSE)) {
             Census census = calls.census(asked, list, roster -> roster.group().members());
             RunStanding leader = census.leader()
                     .filter(each -> each.roster() != null && !list.isNewerThan(each.roster()))
@@ -264,7 +265,7 @@ final class RecoveryCommand {
 
     /** Returns the copies that are not wholly in the catalog. A source that is silent now, or has not offered its copy, has one. */
     private List<Leftover> leftoversOf(Set<Peer> asked, Set<Peer> sources) throws InterruptedException {
-        for (Stopwatch time = Stopwatch.createStarted(); ; Thread.sleep(OperatorCalls.PAUSE)) {
+        for (Stopwatch time = AwakeClock.startWatch(); ; Thread.sleep(OperatorCalls.PAUSE)) {
             Census census = calls.census(sources);
             List<Leftover> left = new ArrayList<>(LeftoverExchange.ask(transport, asked));
             sources.stream()

@@ -15,6 +15,7 @@ import org.reachline.check.report.Wording;
 import org.reachline.model.Model;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.states.part.GraphManifest;
@@ -48,7 +49,7 @@ public final class GraphLoader {
     /** Does some work on a model's graph, and again on a new one if it throws {@link LostPartException}. */
     public <T> T withGraph(Sources sources, Model model, Result.Complete result, Function<GraphManifest, T> work) {
         byte[] subject = WholeGraphs.subjectOf(model);
-        Stopwatch trying = Stopwatch.createStarted();
+        Stopwatch trying = AwakeClock.startWatch();
         for (int explorations = 0; ; explorations++) {
             try {
                 GraphManifest manifest = venue.graphs().manifest(subject).orElseThrow(LostPartException::new);

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Readiness;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.PortProbe;
@@ -66,7 +67,7 @@ final class Launch {
         unready.sort(Comparator.comparing(node -> !cluster.lists(node)));
         int atOnce = cluster.catalog().size() + Runtime.getRuntime().availableProcessors();
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            Stopwatch sinceProgress = Stopwatch.createStarted();
+            Stopwatch sinceProgress = AwakeClock.startWatch();
             while (!unready.isEmpty()) {
                 int bootedBefore = booted.size();
                 Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();
@@ -122,7 +123,7 @@ final class Launch {
 
     /** Waits for as long as a process that has ended may keep its port. */
     static boolean portBecomesFree(Peer node) {
-        for (Stopwatch watch = Stopwatch.createStarted(); PortProbe.isListening(node.host(), node.port()); ) {
+        for (Stopwatch watch = AwakeClock.startWatch(); PortProbe.isListening(node.host(), node.port()); ) {
             if (watch.elapsed().compareTo(TIME_TO_FREE_A_PORT) > 0) {
                 return false;
             }

@@ -24,6 +24,7 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.node.Node;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
@@ -125,7 +126,7 @@ public final class LocalCluster {
         List<Peer> stopping =
                 nodes.stream().filter(node -> processes.find(node).isPresent()).toList();
         running.get().forEach(ProcessHandle::destroy);
-        for (Stopwatch watch = Stopwatch.createStarted(); !running.get().isEmpty(); ) {
+        for (Stopwatch watch = AwakeClock.startWatch(); !running.get().isEmpty(); ) {
             if (watch.elapsed().compareTo(LONGEST_STOP) > 0) {
                 throw new IOException("these processes did not stop: " + running.get());
             }
@@ -176,7 +177,7 @@ public final class LocalCluster {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             CatalogRequest.Get question = new CatalogRequest.Get(RetentionLedger.KEY);
-            for (Stopwatch watch = Stopwatch.createStarted(); watch.elapsed().compareTo(LONGEST_QUESTION) < 0; ) {
+            for (Stopwatch watch = AwakeClock.startWatch(); watch.elapsed().compareTo(LONGEST_QUESTION) < 0; ) {
                 Collection<byte[]> values = question.sendToAll(transport, cluster.catalog(), LONGEST_QUESTION)
                         .values();
                 if (!values.isEmpty()) {

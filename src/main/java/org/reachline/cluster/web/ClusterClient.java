@@ -34,6 +34,7 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;

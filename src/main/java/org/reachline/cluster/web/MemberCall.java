@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.concurrent.Completions;
 
 /**
@@ -45,7 +46,7 @@ final class MemberCall {
         long sentBytes = request.bodyPublisher()
                 .map(HttpRequest.BodyPublisher::contentLength)
                 .orElse(0L);
-        Stopwatch watch = Stopwatch.createStarted();
+        Stopwatch watch = AwakeClock.startWatch();
         CompletableFuture<HttpResponse<byte[]>> reply = http.sendAsync(
                 request,
                 _ -> HttpResponse.BodySubscribers.mapping(

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.cluster.CredentialForms;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -70,7 +71,13 @@ public final class Main {
     /** Runs one command line and returns its exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
         try {
-            int exitCode = parser(arguments)
+            CommandLine parser = parser(arguments);
+            // Any argument may be quoted in a message or a report.
+            if (CredentialForms.occurIn(String.join(" ", arguments))) {
+                String cause = "an argument holds a token or a connection file's text, and is not shown; give the file's path with --cluster";
+                return refuse(new ParameterException(parser, cause), arguments, err);
+            }
+            int exitCode = parser
                     .setOut(out)
                     .setErr(err)
                     .setExpandAtFiles(false)

@@ -20,7 +20,7 @@ public record InputFiles(List<Path> named) {
     }
 
     public InputFiles and(ConnectionOption connection) {
-        return connection.isGiven() ? and(connection.name()) : this;
+        return connection.name().map(this::and).orElse(this);
     }
 
     /** Whether a file is among them, under any name. It may have to read every model to tell. */

@@ -1,5 +1,7 @@
 package org.reachline.cli.option;
 
+import java.nio.file.LinkOption;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -25,13 +27,28 @@ public final class ConnectionOption {
         return !file.isEmpty();
     }
 
-    /** Returns the path as it was given, whatever is there. */
-    public Path name() {
-        return Path.of(file);
+    /**
+     * Returns the path as it was given, whatever is there. Messages quote it, so there is none unless something shows that it is a path:
+     * it might be the file's text, in any encoding, or a secret.
+     */
+    public Optional<Path> name() {
+        Path path = Path.of(file);
+        boolean isPath = file.endsWith(".json")
+                || Files.exists(path, LinkOption.NOFOLLOW_LINKS)
+                || (path.getNameCount() > 1 && Files.isDirectory(firstFolderOf(path)));
+        return isGiven() && isPath ? Optional.of(path) : Optional.empty();
+    }
+
+    private static Path firstFolderOf(Path path) {
+        Path root = path.getRoot();
+        return root == null ? path.getName(0) : root.resolve(path.getName(0));
     }
 
     public Path file() {
         checkArgument(isGiven(), "this command needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        checkArgument(
+                name().isPresent(),
+                "--cluster or REACHLINE_CLUSTER: no such file. Give the connection file's path, not its text. The value is not shown, since it may be a secret");
         checkArgument(
                 !Files.isDirectory(Path.of(file)),
                 "%s is a folder; --cluster takes a file, such as cluster.json",

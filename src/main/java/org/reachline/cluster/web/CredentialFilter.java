@@ -1,5 +1,6 @@
 package org.reachline.cluster.web;
 
+import org.reachline.cluster.CredentialForms;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import org.reachline.cluster.Token;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
@@ -32,9 +32,7 @@ final class CredentialFilter {
     private static final String CAUSE =
             "it holds a cluster's secret or a token, and every user of a cluster can read its models";
     private static final byte[] WITHHELD = ("! This file is withheld: " + CAUSE + ".\n").getBytes(UTF_8);
-    private static final Pattern SECRET = Pattern.compile("secret\"\\s*+:\\s*+\"?\\p{XDigit}{64}");
     private static final Pattern TOKENS_START = Pattern.compile("token\\.[\\w-]++\\.\\p{XDigit}{32,64}");
-    private static final Pattern KEY = Pattern.compile("privateKey\"\\s*+:\\s*+\"?M[\\w+/\\\\]{60}");
 
     /** A secret that was chosen by hand, and is shorter, may be any model's word. */
     private static final int SHORTEST_SOUGHT = 16;
@@ -134,9 +132,7 @@ final class CredentialFilter {
         return Stream.of(file, gunzippedStart(file))
                 .map(bytes -> new String(bytes, ISO_8859_1).replace("\0", ""))
                 .anyMatch(text -> own.stream().anyMatch(text::contains)
-                        || Token.occursIn(text)
-                        || (text.contains("secret\"") && SECRET.matcher(text).find())
-                        || (text.contains("privateKey\"") && KEY.matcher(text).find()));
+                        || CredentialForms.occurIn(text));
     }
 
     private static byte[] gunzippedStart(byte[] file) {

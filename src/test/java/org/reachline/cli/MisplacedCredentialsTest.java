@@ -1,0 +1,81 @@
+package org.reachline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.Token;
+import org.reachline.platform.transport.Peer;
+
+/** Credentials are given where a path or a name belongs. */
+@Timeout(300)
+class MisplacedCredentialsTest {
+    private final ClusterFile cluster = ClusterFile.create(List.of(new Peer("a", "127.0.0.1", 1, "")));
+    private final String secret = cluster.credentials().secret();
+    private final String key = cluster.credentials().privateKey();
+    private final String token = Token.generate("ada", cluster.credentials()).text();
+    private String text = "";
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void write() throws IOException {
+        cluster.write(folder.resolve("cluster.json"));
+        text = Files.readString(folder.resolve("cluster.json"));
+    }
+
+    @Test
+    void whatStandsInPlaceOfTheConnectionFileIsNotQuoted() throws IOException {
+        Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
+        for (String value : List.of(text, secret, key, token, Base64.getEncoder().encodeToString(text.getBytes(UTF_8)))) {
+            for (CommandRun run : List.of(
+                    CommandRun.of("status", "--cluster", value),
+                    CommandRun.of("catalog", "recover", "--cluster", value),
+                    CommandRun.of("check", model, "--junit", folder.resolve("junit.xml"), "--cluster", value))) {
+                assertThat(refusal(run)).doesNotContain(value.substring(20, 40));
+            }
+        }
+    }
+
+    @Test
+    void norIsTheVariable() throws Exception {
+        assertThat(refusal(CommandRun.launch(folder, "env", "REACHLINE_CLUSTER=" + text, Main.launcher(), "status")))
+                .contains("REACHLINE_CLUSTER");
+    }
+
+    @Test
+    void norAreCredentialsInAnyOtherArgument() {
+        Splitter shell = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings();
+        for (CommandRun run : List.of(
+                CommandRun.of(shell.splitToList("cluster down " + text).toArray()),
+                CommandRun.of("status", "--token", token),
+                CommandRun.of("check", "--threads", token),
+                CommandRun.of("replay", text, token))) {
+            assertThat(refusal(run)).contains("an argument holds");
+        }
+    }
+
+    @Test
+    void aMissingFileIsStillNamed() {
+        for (Path path : List.of(folder.resolve("missing"), folder.resolve("missing/cluster.json"))) {
+            assertThat(refusal(CommandRun.of("status", "--cluster", path))).contains(path + ": no such file");
+        }
+    }
+
+    private String refusal(CommandRun run) {
+        assertThat(run.out() + run.err()).doesNotContain(secret, key, token);
+        return run.expect(2).err();
+    }
+}

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.disk.Copy;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -55,6 +56,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             throws IOException {
         folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
+        requireUnmixed(folder, listing, transport.self());
         seat = new Seat(listing);
         Notebook notebook = new Notebook(memory, listing.certificate(), transport.self());
         copies = new LocalCopyManager(transport.self(), folder, seat, notebook);
@@ -152,6 +154,20 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     public void close() {
         handler.close();
         supervisor.close();
+    }
+
+    /** Whoever has copied a backup over the folder still has that backup, while a recovery from the mixture would lose results. */
+    private static void requireUnmixed(CatalogFolder folder, Listing listing, Peer self) {
+        try {
+            for (Copy copy : folder.current()) {
+                checkArgument(
+                        !copy.isMixed(HeldCopy.of(copy, folder, listing, self).label().group()),
+                        "%s holds files of two copies of the catalog, since one was copied over the other. Move all that is in the data folder away, and copy the backup again",
+                        folder.folder());
+            }
+        } catch (IOException e) {
+            LOG.debug("The supervisor reads the folder again, and reports what stays wrong", e);
+        }
     }
 
     /** Only the operator can tell that the only copy is an old one. */

@@ -110,6 +110,18 @@ class DamagedLeftoverTest {
     }
 
     @Test
+    void aFolderWithTheLogsOfTwoGroupsIsNeverDeletedAsMerged() throws IOException {
+        Copy copy = shelveACopy();
+        TestGroup.copy(copy.log(copy.groupOfLog()), copy.log(new GroupId(5, 7)));
+
+        LocalLeftovers leftovers = leftovers();
+        assertThat(leftovers.open(copy).sizes("")).containsKeys("late", Salvage.INCOMPLETE);
+        leftovers.release(copy);
+
+        assertThat(leftovers.list()).containsExactly(copy);
+    }
+
+    @Test
     void theWritesBehindDamageAreMergedAndTheCopyStaysThoughItsMarkIsLost() throws IOException {
         Copy copy = shelveACopy();
         for (Path file : filesOf(copy, Set.of(Part.LOG))) {

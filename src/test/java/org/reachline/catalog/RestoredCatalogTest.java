@@ -62,6 +62,25 @@ class RestoredCatalogTest {
     }
 
     @Test
+    void noMemberStartsOnABackupThatWasCopiedOverALaterCopy() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "backed up");
+            group.stop("a");
+            Path backup = root.resolve("earlier");
+            TestGroup.copy(group.folder("a"), backup);
+            group.start("a");
+            group.put("job", "later");
+            group.stop("a");
+            Process copying = new ProcessBuilder("cp", "-a", backup + "/.", group.folder("a").toString()).start();
+            assertThat(copying.waitFor()).isZero();
+            List<Path> files = group.files("a");
+
+            assertThatThrownBy(() -> group.start("a")).hasMessageContaining("files of two copies");
+            assertThat(group.files("a")).containsExactlyInAnyOrderElementsOf(files);
+        }
+    }
+
+    @Test
     void aBackupFromBeforeOthersJoinedServesOnceTheyHaveAnswered() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             backUp(group);

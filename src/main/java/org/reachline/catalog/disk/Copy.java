@@ -1,5 +1,6 @@
 package org.reachline.catalog.disk;
 
+import java.util.Comparator;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -99,12 +100,15 @@ public record Copy(Path folder) {
 
     /** Tells the group by the name of the log's folder, in case the label is lost. */
     public GroupId groupOfLog() throws IOException {
-        return logOfGroup()
-                .map(path -> UUID.fromString(path.getFileName().toString()))
-                .map(name -> name.getMostSignificantBits() == 0
-                        ? EarlierLabels.groupOf(name.getLeastSignificantBits())
-                        : new GroupId(name.getLeastSignificantBits(), name.getMostSignificantBits()))
-                .orElse(GroupId.NONE);
+        return logOfGroup().map(Copy::groupOf).orElse(GroupId.NONE);
+    }
+
+    /**
+     * Tells whether this has the log of another group than its own. One copy was then written over another, and nothing shows whose the
+     * snapshot and the mark are.
+     */
+    public boolean isMixed(GroupId own) throws IOException {
+        return logsOfGroups().anyMatch(log -> !groupOf(log).equals(own));
     }
 
     /** The listing fills in what an earlier release has not stored. */
@@ -146,10 +150,20 @@ public record Copy(Path folder) {
     }
 
     private Optional<Path> logOfGroup() throws IOException {
+        return logsOfGroups().max(Comparator.comparingLong(log -> groupOf(log).serial()));
+    }
+
+    private Stream<Path> logsOfGroups() throws IOException {
         return Folders.list(log()).stream()
                 .filter(path ->
-                        path.getFileName().toString().matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}"))
-                .findFirst();
+                        path.getFileName().toString().matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}"));
+    }
+
+    private static GroupId groupOf(Path log) {
+        UUID name = UUID.fromString(log.getFileName().toString());
+        return name.getMostSignificantBits() == 0
+                ? EarlierLabels.groupOf(name.getLeastSignificantBits())
+                : new GroupId(name.getLeastSignificantBits(), name.getMostSignificantBits());
     }
 
     Path labelFile() {

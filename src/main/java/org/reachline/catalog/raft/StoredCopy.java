@@ -20,8 +20,11 @@ import org.reachline.catalog.protocol.Position;
 public record StoredCopy(Table table, CopySummary summary) {
     private static final int SAMPLED_JOBS = 64;
 
-    /** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged. */
+    /** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged, or may be another group's. */
     public static StoredCopy read(Copy copy, GroupId group) throws IOException {
+        if (copy.isMixed(copy.groupOfLog())) {
+            throw new DamageException(copy.folder() + " holds files of two copies of the catalog");
+        }
         try {
             return read(copy, group, SegmentFile::read, CopySummary.Condition.READ);
         } catch (ReadFailure _) {

@@ -35,6 +35,8 @@ record FailureMessages(
         @Nullable State end) {
     private static final int MOST_CAUSES = 3;
 
+    private enum Response { COMES, NEED_NOT_COME, UNKNOWN }
+
     String message() {
         if (property.name().equals(Allowance.FAIR_PATH_EXISTS.word())) {
             return "the line can reach a state from which 'fair' and 'rare' leave no path%s 'leads to' and 'AF' passes there; see that no rare transition has to fire again and again"
@@ -49,12 +51,13 @@ record FailureMessages(
 
     private String of(Claim.LeadsTo leads) {
         BigInteger value = verdict.value();
-        if (value == null && mayNeverCome(leads)) {
+        Response response = value == null ? response(leads) : Response.COMES;
+        if (response == Response.NEED_NOT_COME) {
             return "the response need not come at all"
                     + advice(leads.response()).orElseGet(() -> causes(leads.response()));
         }
         if (value == null && leads.limit() != Claim.LeadsTo.NO_LIMIT) {
-            return end == null
+            return response == Response.UNKNOWN
                     ? "the response can take any time, or need not come at all, and the limit is " + leads.limit()
                     : "the response comes, but can take any time, and the limit is " + leads.limit();
         }
@@ -65,7 +68,7 @@ record FailureMessages(
                             least,
                             span(least),
                             leads.least(),
-                            value == null && end == null ? "; it may also not come at all" : "");
+                            response == Response.UNKNOWN ? "; it may also not come at all" : "");
         }
         return verdict.exactValue() == null
                 ? "the response can take %s or more, and the limit is %s".formatted(value.abs(), leads.limit())
@@ -74,14 +77,16 @@ record FailureMessages(
     }
 
     /** Under fairness a response without a longest time may still be sure to come, and only the trace tells which. */
-    private boolean mayNeverCome(Claim.LeadsTo leads) {
+    private Response response(Claim.LeadsTo leads) {
         boolean early = verdict.least() != null && verdict.least().longValueExact() < leads.least();
-        return !leads.scope().hasFairness()
-                || (!early && leads.limit() == Claim.LeadsTo.NO_LIMIT)
-                || (end != null
-                        && Interruption.unlessInterrupted(
-                                        () -> new TraceCheck(interpreter, leads, trace()).showsNoResponse())
-                                .orElse(false));
+        if (!leads.scope().hasFairness() || (!early && leads.limit() == Claim.LeadsTo.NO_LIMIT)) {
+            return Response.NEED_NOT_COME;
+        }
+        return end == null
+                ? Response.UNKNOWN
+                : Interruption.unlessInterrupted(() -> new TraceCheck(interpreter, leads, trace()).showsNoResponse())
+                        .map(absent -> absent ? Response.NEED_NOT_COME : Response.COMES)
+                        .orElse(Response.UNKNOWN);
     }
 
     private String of(StateFormula formula) {

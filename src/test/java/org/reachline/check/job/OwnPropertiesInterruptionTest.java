@@ -71,6 +71,7 @@ final class OwnPropertiesInterruptionTest {
                             .results(Set.of()));
 
             assertThat(results.getFirst().holds()).isFalse();
+            assertThat(results.getFirst().message()).contains("need not come at all");
         }
     }
 }

@@ -41,13 +41,12 @@ record LeftoverJob(
 
     /**
      * Tells whether this has the answer that a job with its id ended without, or is still owed one. Any other submission that is open is owed
-     * one, whatever its date: nobody has cancelled it, and it has not failed.
+     * one, whatever its date: nobody has cancelled it, and it has not failed. An answer serves every submission, since all have the same files and options.
      */
     boolean supersedes(JobRecord other, Status othersEnd) {
         return confirmed
                 && othersEnd != Status.COMPLETE
-                && ending.map(own -> own.brief().status() == Status.COMPLETE
-                                && (isSameSubmissionAs(other) || isLaterSubmissionThan(other)))
+                && ending.map(own -> own.brief().status() == Status.COMPLETE)
                         .orElse(!isSameSubmissionAs(other));
     }
 

@@ -311,6 +311,31 @@ class LeftoverImporterTest {
         assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
     }
 
+    @ParameterizedTest
+    @CsvSource({"CANCELLED", "FAILED"})
+    void anEarlierSubmissionsResultTakesThePlaceOfAnEndingWithoutOneButNotForOtherFiles(Status status) throws IOException {
+        for (String key : List.of("same", "edited")) {
+            LedgerEntry theirs = other.open(submission(key, 1));
+            other.jobs.end(theirs, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
+            other.await(theirs.ended());
+        }
+        other.pass(Duration.ofMinutes(50));
+        catalog.pass(Duration.ofMinutes(50));
+        List<LedgerEntry> own = List.of(catalog.open(submission("same", 1)), catalog.open(submission("edited", 2)));
+        own.forEach(entry -> catalog.end(entry, status, "here"));
+
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            catalog.merge(other.asLeftover());
+            catalog.pass(Duration.ofMinutes(20));
+            assertThat(own)
+                    .map(entry -> catalog.jobs.endings().endRecord(entry.job()).status())
+                    .containsExactly(Status.COMPLETE, status);
+            assertThat(catalog.jobs.endings().otherEndRecords(own.getFirst().job()))
+                    .extracting(EndRecord::status)
+                    .containsExactly(status);
+        }
+    }
+
     @Test
     void anOldResultThatTakesThePlaceOfANewCancellationDoesNotTakeThatWithIt() throws IOException {
         LedgerEntry own = catalog.open(submission("key", 1));

@@ -91,12 +91,21 @@ class MergeHistoryTest {
                                             == open.job().submittedMillis())
                             .isPresent());
         }
+        assertThat(completeIn(from))
+                .allMatch(id -> completeIn(into).contains(id) || before.stream().anyMatch(open -> open.job().id().equals(id)));
         from.ledger().jobs.newest().filter(theirs -> !theirs.ended().isDone()).forEach(theirs -> {
             LedgerEntry now = into.ledger().jobs.find(theirs.job().id()).orElseThrow();
             if (now.ended().isDone() && now.ended().join().status() == Status.CANCELLED) {
                 assertThat(now.job().submittedMillis()).isEqualTo(theirs.job().submittedMillis());
             }
         });
+    }
+
+    private static List<String> completeIn(Side side) {
+        return side.ledger().jobs.newest()
+                .filter(entry -> entry.ended().isDone() && entry.ended().join().status() == Status.COMPLETE)
+                .map(entry -> entry.job().id())
+                .toList();
     }
 
     private static List<String> endingsIn(TestLedger ledger) {

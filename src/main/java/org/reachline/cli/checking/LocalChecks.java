@@ -1,5 +1,8 @@
 package org.reachline.cli.checking;
 
+import org.reachline.check.Undecided;
+import org.reachline.check.Status;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -9,7 +12,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
@@ -26,7 +28,7 @@ import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.memory.JobBudget;
 
-/** Checks on this machine. The old model, if any, is checked once for all. */
+/** Checks on this machine. The old model, if any, is checked once for all. A model that meets a full heap beside others is tried again alone. */
 final class LocalChecks implements Checks {
     /** For a place, a transition, an instance, an invariant or a property, in all the copies that a check makes. */
     private static final long BYTES_PER_NAME = 1_000;
@@ -43,13 +45,72 @@ final class LocalChecks implements Checks {
     /** These compare and report. */
     private final ExecutorService finishers;
 
+    /** The tries of one model, which share its time limit. */
+    private final class Check {
+        private final String name;
+        private final Supplier<Sources> sources;
+        private final CheckOptions wishes;
+        private final @Nullable CompletableFuture<Result> before;
+        private final CompletableFuture<Result> result = new CompletableFuture<>();
+        private final Stopwatch age = Stopwatch.createStarted();
+        private volatile Supplier<Progress> progress = () -> Progress.NONE;
+        private volatile Duration ageAtReading = Duration.ZERO;
+
+        Check(String name, Supplier<Sources> sources, CheckOptions wishes, @Nullable CompletableFuture<Result> before) {
+            this.name = name;
+            this.sources = sources;
+            this.wishes = wishes;
+            this.before = before;
+        }
+
+        Ticket start() {
+            open.enter(seat -> attempt(seat, Duration.ZERO));
+            return new Ticket(result, () -> progress.get(), () -> ModelReader.read(sources.get()));
+        }
+
+        private void attempt(OpenModels.Seat seat, Duration spent) {
+            Supplier<ParsedModel> model = () -> {
+                ageAtReading = age.elapsed();
+                return read(sources.get(), seat);
+            };
+            Job job = checker.check(name, age.elapsed(), spent, model, wishes);
+            progress = job::progress;
+            var _ = job.result()
+                    .thenCompose(own -> compared(own, seat))
+                    .exceptionally(failure -> CommandFailures.asResult(name, "", failure))
+                    .thenAcceptAsync(outcome -> finish(outcome, seat), finishers)
+                    .whenComplete((_, _) -> seat.leave());
+        }
+
+        private CompletableFuture<Result> compared(Result own, OpenModels.Seat seat) {
+            if (before == null) {
+                return CompletableFuture.completedFuture(own);
+            }
+            // Even a model that is to be tried again waits here, so that the old one is alone first.
+            seat.restUntil(before);
+            return before.thenCompose(earlier -> RevisionComparer.appliesTo(own) && !deservesMoreRoom(own, seat) ? compare(own, earlier, sources.get()) : CompletableFuture.completedFuture(own));
+        }
+
+        private void finish(Result outcome, OpenModels.Seat seat) {
+            if (deservesMoreRoom(outcome, seat)) {
+                Duration spent = age.elapsed().minus(ageAtReading);
+                open.enterAlone(next -> attempt(next, spent));
+            } else {
+                result.complete(outcome);
+            }
+        }
+    }
+
     LocalChecks(LocalChecker checker, int threads, CheckOptions options, @Nullable Sources old) {
+        this(checker, threads, options, old, new OpenModels(threads, Runtime.getRuntime().maxMemory()));
+    }
+
+    LocalChecks(LocalChecker checker, int threads, CheckOptions options, @Nullable Sources old, OpenModels open) {
         this.checker = checker;
         this.options = options;
         this.old = old;
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        open = new OpenModels(threads, heapBytes);
-        finishers = ThreadPools.queueing("result-", ModelsAtOnce.of(threads, heapBytes));
+        this.open = open;
+        finishers = ThreadPools.queueing("result-", ModelsAtOnce.of(threads, Runtime.getRuntime().maxMemory()));
     }
 
     @Override
@@ -60,44 +121,22 @@ final class LocalChecks implements Checks {
     @Override
     public Ticket start(String name, Supplier<Sources> files) {
         Supplier<Sources> sources = Suppliers.memoize(() -> files.get().withAgainst(old));
-        if (old == null) {
-            return check(name, sources, options, UnaryOperator.identity());
-        }
         // The old model goes first, since the others keep their seats while they wait for it.
-        CompletableFuture<Result> before = oldResult.get();
-        return check(
-                name,
-                sources,
-                options,
-                checked -> checked.thenCompose(own -> before.thenCompose(earlier -> RevisionComparer.appliesTo(own)
-                        ? compare(own, earlier, sources.get())
-                        : CompletableFuture.completedFuture(own))));
+        return new Check(name, sources, options, old == null ? null : oldResult.get()).start();
     }
 
     private CompletableFuture<Result> checkOld() {
-        return check("old", () -> requireNonNull(old), options.withoutFailFast(), UnaryOperator.identity())
-                .result();
+        return new Check("old", () -> requireNonNull(old), options.withoutFailFast(), null).start().result();
     }
 
-    private Ticket check(
-            String name,
-            Supplier<Sources> sources,
-            CheckOptions wishes,
-            UnaryOperator<CompletableFuture<Result>> then) {
-        CompletableFuture<Job> job = new CompletableFuture<>();
-        CompletableFuture<Result> result = new CompletableFuture<>();
-        Stopwatch age = Stopwatch.createStarted();
-        open.enter(seat -> {
-            job.complete(checker.check(name, age.elapsed(), Duration.ZERO, () -> read(sources.get(), seat), wishes));
-            var _ = then.apply(job.join().result())
-                    .exceptionally(failure -> CommandFailures.asResult(name, "", failure))
-                    .thenAcceptAsync(result::complete, finishers)
-                    .whenComplete((_, _) -> seat.leave());
-        });
-        return new Ticket(
-                result,
-                () -> job.isDone() ? job.join().progress() : Progress.NONE,
-                () -> ModelReader.read(sources.get()));
+    private static boolean deservesMoreRoom(Result result, OpenModels.Seat seat) {
+        Stream<String> causes = switch (result) {
+            case Result.Unanswered ended when ended.status() == Status.FAILED -> Stream.of(ended.error());
+            case Result.Complete complete -> complete.undecided().stream().map(Undecided::message);
+            default -> Stream.empty();
+        };
+        return seat.wasShared() && Stream.concat(causes, Stream.ofNullable(result.against()).flatMap(against -> against.whyUnfinished().stream()))
+                .anyMatch(Failures::isFullHeap);
     }
 
     private static ParsedModel read(Sources sources, OpenModels.Seat seat) {

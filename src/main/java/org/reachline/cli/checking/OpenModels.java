@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Queue;
@@ -8,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Lets the models of a local check into the heap in order, as it has room for them. Each stays from its reading until it has been
- * reported. Thread-safe.
+ * reported. Weights are only estimates, so a model may come in again alone. Thread-safe.
  */
 final class OpenModels {
     /** The smallest model can have a result of this size, with the longest traces. */
@@ -17,12 +19,30 @@ final class OpenModels {
     private final long roomBytes;
     private final int mostUnread;
     private final Queue<Consumer<Seat>> waiting = new ArrayDeque<>();
+    private final Queue<Consumer<Seat>> waitingToBeAlone = new ArrayDeque<>();
+    private final Set<Seat> seats = new HashSet<>();
     private final Set<Seat> unread = new HashSet<>();
     private long takenBytes;
 
     /** One model's part of the heap. */
     final class Seat {
         private long bytes = RESULT_BYTES;
+        private boolean alone;
+        private volatile boolean shared;
+        private Future<?> awaited = CompletableFuture.completedFuture(null);
+
+        /** Tells whether the model would have had more room alone. */
+        boolean wasShared() {
+            return shared;
+        }
+
+        /** Tells that the model does nothing until another has its result, so that the other can be alone meanwhile. */
+        void restUntil(Future<?> result) {
+            synchronized (OpenModels.this) {
+                awaited = result;
+                admitMore();
+            }
+        }
 
         /** Tells what the model takes, now that it has been read. */
         void weigh(long modelBytes) {
@@ -38,6 +58,7 @@ final class OpenModels {
         void leave() {
             synchronized (OpenModels.this) {
                 unread.remove(this);
+                seats.remove(this);
                 takenBytes -= bytes;
                 admitMore();
             }
@@ -55,12 +76,37 @@ final class OpenModels {
         admitMore();
     }
 
+    /** Calls {@code start} once no other model is at work, and lets none in until this one has left. */
+    synchronized void enterAlone(Consumer<Seat> start) {
+        waitingToBeAlone.add(start);
+        admitMore();
+    }
+
     private void admitMore() {
-        while (!waiting.isEmpty() && unread.size() < mostUnread && takenBytes < roomBytes) {
-            Seat seat = new Seat();
-            unread.add(seat);
-            takenBytes += seat.bytes;
-            waiting.remove().accept(seat);
+        if (!waitingToBeAlone.isEmpty() && seats.stream().noneMatch(seat -> seat.awaited.isDone())) {
+            waitingToBeAlone.remove().accept(newSeat(true));
         }
+        while (!waiting.isEmpty() && hasRoom()) {
+            waiting.remove().accept(newSeat(false));
+        }
+    }
+
+    private boolean hasRoom() {
+        return unread.size() < mostUnread
+                && takenBytes < roomBytes
+                && waitingToBeAlone.isEmpty()
+                && seats.stream().noneMatch(seat -> seat.alone);
+    }
+
+    private Seat newSeat(boolean alone) {
+        Seat seat = new Seat();
+        seat.alone = alone;
+        seats.add(seat);
+        unread.add(seat);
+        takenBytes += seat.bytes;
+        if (!alone && seats.size() > 1) {
+            seats.forEach(each -> each.shared = true);
+        }
+        return seat;
     }
 }

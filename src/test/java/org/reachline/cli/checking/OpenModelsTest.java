@@ -1,5 +1,6 @@
 package org.reachline.cli.checking;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +11,31 @@ import org.junit.jupiter.api.Test;
 class OpenModelsTest {
     private final OpenModels open = new OpenModels(32, 1 << 30);
     private final List<OpenModels.Seat> seats = new ArrayList<>();
+
+    @Test
+    void aModelThatIsTriedAgainWaitsOnlyForThoseAtWorkAndKeepsAllOthersOut() {
+        IntStream.range(0, 3).forEach(_ -> open.enter(seats::add));
+        assertThat(seats).hasSize(2).allMatch(OpenModels.Seat::wasShared);
+        List<OpenModels.Seat> again = new ArrayList<>();
+        open.enterAlone(again::add);
+        seats.get(0).leave();
+        assertThat(again).isEmpty();
+
+        CompletableFuture<Void> oldResult = new CompletableFuture<>();
+        seats.get(1).restUntil(oldResult);
+        assertThat(again).hasSize(1);
+        oldResult.complete(null);
+        again.get(0).weigh(0);
+        open.enterAlone(again::add);
+        again.get(0).leave();
+        assertThat(again).hasSize(1);
+
+        seats.get(1).leave();
+        assertThat(again).hasSize(2).noneMatch(OpenModels.Seat::wasShared);
+        assertThat(seats).hasSize(2);
+        again.get(1).leave();
+        assertThat(seats).hasSize(3);
+    }
 
     @Test
     void aLargeModelKeepsFurtherOnesOutUntilItHasLeft() {

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -24,6 +25,7 @@ public final class HistoryGaps {
     public static final String PREFIX = "catalog/gap/";
 
     private static final String WITNESSED = PREFIX + "witnessed-";
+    private static final String MERGED = PREFIX + "merged-";
 
     private HistoryGaps() {}
 
@@ -46,12 +48,37 @@ public final class HistoryGaps {
                 .map(gap -> Instant.ofEpochMilli(Longs.fromByteArray(gap.getValue())));
     }
 
-    /** There is none if every majority of the members has one that vouches for its copy of the source's group. */
+    /** Returns the note that takes over the last of a leftover copy's gaps, unless the catalog has that or a later one. */
+    public static Map<String, byte[]> notesOfMerge(Catalog.Lead lead, Set<String> gaps) {
+        long last = lastSerial(gaps);
+        return last > lastSerial(of(lead)) ? Map.of(MERGED + last, new byte[1]) : Map.of();
+    }
+
+    private static long lastSerial(Set<String> gaps) {
+        return gaps.stream()
+                .mapToLong(gap -> gap.startsWith(WITNESSED) || gap.startsWith(MERGED)
+                        ? Long.parseLong(gap.substring(gap.indexOf('-') + 1))
+                        : UUID.fromString(gap.substring(PREFIX.length())).getLeastSignificantBits())
+                .max()
+                .orElse(-1);
+    }
+
+    /**
+     * There is none if every majority of the members has one that vouches for its copy of the source's group, and no copy shows that a later group has served,
+     * or a recovery that the list has missed.
+     */
     static boolean followsFrom(CopySummary source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
         Predicate<Peer> vouches = member -> requireNonNull(replies.get(Group.addressOf(member))).copies().stream()
                 .anyMatch(held -> held.vouched() && held.copy().group().equals(source.group()));
         boolean recovered = roster.recoveredUpTo() > 0 && source.group().serial() <= roster.recoveredUpTo();
-        return !source.wasNeverUsed() && (recovered || roster.group().hasMajority(vouches.negate()));
+        boolean overruled = replies.values().stream()
+                .flatMap(reply -> reply.copies().stream())
+                .filter(held -> held.copy().hasHadLeader())
+                .anyMatch(held -> held.madeUnder() != null
+                        && held.madeUnder().isAkinTo(roster)
+                        && (held.copy().group().serial() > source.group().serial()
+                                || held.madeUnder().recoveredUpTo() > roster.recoveredUpTo()));
+        return !source.wasNeverUsed() && (recovered || overruled || roster.group().hasMajority(vouches.negate()));
     }
 
     /** Returns what a group's seed holds beyond its source. */

@@ -117,6 +117,15 @@ final class LocalCopyManager {
         return !abandoned && shelves.current().stream().anyMatch(this::isOwn);
     }
 
+    /** The same, for a copy whose group has not had a list's members. */
+    boolean holdsCopyOfOthersThan(Roster roster) {
+        return holdsCopy()
+                && shelves.current().stream()
+                        .map(HeldCopy::label)
+                        .noneMatch(label -> label.roster().group().isSameAs(roster.group())
+                                || label.group().random() == roster.madeIn());
+    }
+
     Optional<Roster> listOfCurrent() {
         return shelves.current().stream().map(held -> held.label().roster()).reduce(seat.listing()::choose);
     }
@@ -290,7 +299,7 @@ final class LocalCopyManager {
     /** Gives up the copies of a group in which this member has caught up. A group's history does not fork. */
     synchronized void discardLeftoversOf(GroupId group) throws IOException {
         for (HeldCopy held : leftovers()) {
-            if (isSurelyOwn(held) && held.label().group().equals(group)) {
+            if (isSurelyOwn(held) && held.label().group().equals(group) && !held.copy().isMixed(group)) {
                 folder.delete(held.copy());
             }
         }

@@ -47,6 +47,11 @@ final class LocalLeftovers implements LeftoverCopies {
     }
 
     @Override
+    public boolean isAboutToGrow() {
+        return seat.roster().filter(copies::holdsCopyOfOthersThan).isPresent();
+    }
+
+    @Override
     public Table open(Copy copy) throws IOException {
         HeldCopy held = find(copy).orElseThrow(() -> new IOException(copy.folder() + " is no leftover"));
         readWhole.remove(held);

@@ -26,6 +26,8 @@ final class HeldLeftovers {
     }
 
     synchronized LeftoverCall.Offer offer() throws IOException {
+        // In this order, a copy that is being set aside counts at least once.
+        boolean more = copies.isAboutToGrow();
         List<Copy> present = copies.list();
         held.keySet().retainAll(present);
         // A certificate that the catalog has learnt of since may show whose a copy is.
@@ -33,7 +35,7 @@ final class HeldLeftovers {
                 .removeIf(entry ->
                         entry.getValue().state() == Leftover.State.FOREIGN && copies.isSurelyOwn(entry.getKey()));
         present.forEach(copy -> held.computeIfAbsent(copy, _ -> waiting(copy, copies.isSurelyOwn(copy))));
-        return new LeftoverCall.Offer(self, List.copyOf(held.values()));
+        return new LeftoverCall.Offer(self, List.copyOf(held.values()), more);
     }
 
     synchronized Copy copyOf(String handle) throws IOException {

@@ -16,8 +16,11 @@ sealed interface LeftoverCall<R> extends NodeCall<R> {
         return Topic.LEFTOVERS;
     }
 
-    /** All leftovers of one node. It is sent unasked too, and then gets no reply worth reading. */
-    record Offer(Peer holder, List<Leftover> leftovers) implements LeftoverCall<Boolean> {}
+    /** All leftovers of one node. It is sent unasked too, and then gets no reply worth reading.
+     *
+     * @param more whether it is {@linkplain LeftoverCopies#isAboutToGrow about to have another}
+     */
+    record Offer(Peer holder, List<Leftover> leftovers, boolean more) implements LeftoverCall<Boolean> {}
 
     record AskForOffer() implements LeftoverCall<Offer> {}
 

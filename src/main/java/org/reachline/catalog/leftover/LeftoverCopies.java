@@ -12,6 +12,9 @@ public interface LeftoverCopies {
     /** Has every copy that was set aside before this node joined its present group, and other clusters' copies. Is quick. */
     List<Copy> list() throws IOException;
 
+    /** Tells whether this node has yet to set aside a copy that ran with other members, and so may hold writes that the catalog lacks. Is quick. */
+    boolean isAboutToGrow();
+
     /** Tells whether a copy's label shows that it is this catalog's. Is quick. */
     boolean isSurelyOwn(Copy copy);
 

@@ -1,5 +1,6 @@
 package org.reachline.catalog.leftover;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -34,6 +35,11 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
 
     /** The same after a mere change of leader. The last one has merged, and is likely to be the silent node. */
     private static final Duration FAILOVER_PATIENCE = Duration.ofMillis(100);
+
+    /** The same for a node that answers, but whose disk has yet to set a copy aside. That disk may hang for good. */
+    private static final Duration DISK_PATIENCE = Duration.ofSeconds(30);
+
+    private static final Duration POLL = Duration.ofMillis(50);
 
     /** A leader that comes within this time of another takes over from it. */
     private static final Duration FAILOVER = Duration.ofSeconds(10);
@@ -102,6 +108,9 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
                             : node -> members.stream().map(Peer::name).anyMatch(node.name()::equals)
                                     ? MEMBER_PATIENCE
                                     : FORMER_PATIENCE);
+            if (!failover) {
+                awaitFurtherCopies(leadEnded);
+            }
             collector.mergeWaiting();
             tried.complete(null);
             collector.mergeUntilLeadEnds();
@@ -120,6 +129,14 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
         closed.countDown();
         calls.shutdown();
         MoreExecutors.shutdownAndAwaitTermination(reads, Duration.ofSeconds(4));
+    }
+
+    private void awaitFurtherCopies(CompletableFuture<?> leadEnded) {
+        Stopwatch time = Stopwatch.createStarted();
+        while (!offers.withMore().isEmpty() && !leadEnded.isDone() && time.elapsed().compareTo(DISK_PATIENCE) < 0) {
+            Uninterruptibles.sleepUninterruptibly(POLL);
+            offers.gather(transport, offers.withMore(), _ -> MEMBER_PATIENCE);
+        }
     }
 
     private CompletableFuture<Object> answer(byte[] bytes) {

@@ -41,6 +41,11 @@ final class LeftoverOffers {
                 .toList();
     }
 
+    /** Lists the holders that are about to have another leftover. */
+    List<Peer> withMore() {
+        return all().stream().filter(LeftoverCall.Offer::more).map(LeftoverCall.Offer::holder).toList();
+    }
+
     List<Leftover> leftovers() {
         return all().stream().flatMap(offer -> offer.leftovers().stream()).toList();
     }

@@ -1,5 +1,8 @@
 package org.reachline.cluster.jobs;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Set;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -15,12 +18,14 @@ import org.reachline.catalog.raft.Salvage;
 
 /** The part of the {@link LeftoverImporter} that concerns tokens. */
 record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread) {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenImporter.class);
+
     /** Makes a change on the ledgers' thread, and waits for it. */
     interface LedgersThread {
         void run(Runnable change) throws IOException;
     }
 
-    /** Takes the revocations, and never a token. One that cannot be read ends all tokens so far. Returns that, if it happened. */
+    /** Takes the revocations, gaps included, and never a token. One that cannot be read ends all tokens so far. Returns that, if it happened. */
     Optional<String> takeFrom(PagedTable leftover) throws IOException {
         Map<String, byte[]> lacking = new HashMap<>();
         boolean damaged = false;
@@ -37,7 +42,12 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
                 lacking.put(key, TokenLedger.revocationOfEveryone());
             }
         }
+        Map<String, byte[]> gap = HistoryGaps.notesOfMerge(lead, leftover.fingerprints(HistoryGaps.PREFIX).keySet());
         thread.run(() -> {
+            if (!gap.isEmpty()) {
+                LOG.warn("The copy that is being merged was recovered or restored. All tokens have ended");
+                var _ = lead.write(gap, Set.of());
+            }
             var _ = tokens.addRevocations(lacking);
         });
         return damaged ? Optional.of("its damage may hide a revocation, so all tokens have ended") : Optional.empty();

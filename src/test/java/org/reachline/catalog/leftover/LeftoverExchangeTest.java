@@ -1,5 +1,6 @@
 package org.reachline.catalog.leftover;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -42,6 +43,7 @@ class LeftoverExchangeTest {
     private final Map<Copy, Table> held = new ConcurrentHashMap<>();
     private final Map<String, byte[]> catalog = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> leadEnded = new CompletableFuture<>();
+    private volatile BooleanSupplier isSettingAside = () -> false;
     private final LeftoverExchange holder = start(HOLDER, held, Set.of(LEADER));
     private final LeftoverExchange leader = start(LEADER, Map.of(), Set.of(LEADER, HOLDER));
 
@@ -59,6 +61,23 @@ class LeftoverExchangeTest {
         holder.close();
         leader.close();
         network.close();
+    }
+
+    @Test
+    void aNewLeaderWaitsForACopyThatIsStillBeingSetAside() throws IOException {
+        Table late = tableOf(Map.of("key", new byte[1]));
+        AtomicInteger offersLeft = new AtomicInteger(20);
+        isSettingAside = () -> {
+            if (offersLeft.decrementAndGet() > 0) {
+                return true;
+            }
+            held.put(COPY, late);
+            return false;
+        };
+
+        leader.collect((OwnMerger) this::union, List.of(LEADER, HOLDER), leadEnded).join();
+
+        assertThat(catalog).containsOnlyKeys("key");
     }
 
     @Test
@@ -168,6 +187,11 @@ class LeftoverExchangeTest {
             @Override
             public List<Copy> list() {
                 return List.copyOf(tables.keySet());
+            }
+
+            @Override
+            public boolean isAboutToGrow() {
+                return node.equals(HOLDER) && isSettingAside.getAsBoolean();
             }
 
             @Override

@@ -1,5 +1,8 @@
 package org.reachline.cluster.jobs;
 
+import org.reachline.testing.KnownIssue;
+import org.reachline.catalog.HistoryGaps;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,6 +76,63 @@ class TokenLedgerTest {
             assertThat(all).filteredOn(revoking.tokens::admits).containsExactly("after the revocation");
             assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("made again later", "bob's");
         }
+    }
+
+    @Test
+    void theRecoveryOfAMergedCopyEndsAllTokensOnceHoweverItIsPassedOn() throws IOException {
+        try (TestLedger recovered = TestLedger.form(root.resolve("recovered"), LedgerLimits.DEFAULT);
+                TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT);
+                TestLedger third = TestLedger.form(root.resolve("third"), LedgerLimits.DEFAULT)) {
+            unaware.wallMillis += 3_600_000;
+            unaware.tokens.add("ada", "before").join();
+            third.tokens.add("ada", "before").join();
+            recover(recovered, 5);
+            recovered.tokens.add("ada", "after").join();
+
+            assertThat(unaware.merge(recovered.asLeftover())).isEmpty();
+            unaware.tokens.add("ada", "after").join();
+            unaware.merge(recovered.asLeftover());
+            third.merge(unaware.asLeftover());
+            third.tokens.add("ada", "after").join();
+            recovered.merge(third.asLeftover());
+
+            for (TestLedger each : List.of(recovered, unaware, third)) {
+                assertThat(List.of("before", "after")).filteredOn(each.tokens::admits).containsExactly("after");
+            }
+        }
+    }
+
+    @Test
+    void aRecoveryBeforeTheCatalogsOwnEndsNoToken() throws IOException {
+        try (TestLedger earlier = TestLedger.form(root.resolve("earlier"), LedgerLimits.DEFAULT);
+                TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
+            recover(earlier, 5);
+            recover(catalog, 6);
+            catalog.tokens.add("ada", "after").join();
+
+            catalog.merge(earlier.asLeftover());
+
+            assertThat(catalog.tokens.admits("after")).isTrue();
+        }
+    }
+
+    @Test
+    @KnownIssue(because = "only clocks order two recoveries that never saw each other", failsWith = "the token that the second recovery ended")
+    void theLaterOfTwoRecoveriesCountsWhateverTheClocks() throws IOException {
+        try (TestLedger fast = TestLedger.form(root.resolve("fast"), LedgerLimits.DEFAULT);
+                TestLedger second = TestLedger.form(root.resolve("second"), LedgerLimits.DEFAULT)) {
+            recover(fast, second.wallMillis + 3_600_000);
+            fast.tokens.add("ada", "between").join();
+            recover(second, second.wallMillis);
+
+            fast.merge(second.asLeftover());
+
+            assertThat(fast.tokens.admits("between")).as("the token that the second recovery ended").isFalse();
+        }
+    }
+
+    private static void recover(TestLedger catalog, long serial) {
+        catalog.lead.write(Map.of(HistoryGaps.PREFIX + new GroupId(serial, 7).asUuid(), new byte[1]), Set.of()).join();
     }
 
     @Test

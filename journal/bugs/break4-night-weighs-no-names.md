@@ -8,4 +8,6 @@ Case `break4-night-weighs-no-names`, found by a tester that is a model.
   That includes the old model of `--against`: revisions that only wait for it do not keep it out.
 - **Tests:** `SecondTryTest`, and `OpenModelsTest` for the order. A first test with a real heap was dropped: it passed without the fix in 256 MB.
   In 208 MB, where one such model only just fits, later models failed now and then even alone. A heap dump showed no earlier model that was still held.
+- **Still open:** On a heavily loaded machine the case still showed in two of three runs, with 3 and 1 models lost. By hand, six runs of its night lost none, five of them cut short.
+  The cause is not known. Perhaps the job that has just ended is still held when the next one starts.
 - **Cost:** No other model is checked during a second try. One that does not fit even alone fails twice.

@@ -117,13 +117,14 @@ final class LocalCopyManager {
         return !abandoned && shelves.current().stream().anyMatch(this::isOwn);
     }
 
-    /** The same, for a copy whose group has not had a list's members. */
+    /** The same, for a copy whose group has not had a list's members, and that the list's last recovery has not weighed. */
     boolean holdsCopyOfOthersThan(Roster roster) {
         return holdsCopy()
                 && shelves.current().stream()
                         .map(HeldCopy::label)
                         .noneMatch(label -> label.roster().group().isSameAs(roster.group())
-                                || label.group().random() == roster.madeIn());
+                                || label.group().random() == roster.madeIn()
+                                || label.group().serial() <= roster.recoveredUpTo());
     }
 
     Optional<Roster> listOfCurrent() {

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.disk.Copy;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.MemoryFolder;
@@ -56,7 +56,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             throws IOException {
         folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
-        requireUnmixed(folder, listing, transport.self());
+        requireUnmixed(folder);
         seat = new Seat(listing);
         Notebook notebook = new Notebook(memory, listing.certificate(), transport.self());
         copies = new LocalCopyManager(transport.self(), folder, seat, notebook);
@@ -157,11 +157,11 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     }
 
     /** Whoever has copied a backup over the folder still has that backup, while a recovery from the mixture would lose results. */
-    private static void requireUnmixed(CatalogFolder folder, Listing listing, Peer self) {
+    private static void requireUnmixed(CatalogFolder folder) {
         try {
             for (Copy copy : folder.current()) {
                 checkArgument(
-                        !copy.isMixed(HeldCopy.of(copy, folder, listing, self).label().group()),
+                        !copy.isMixed(),
                         "%s holds files of two copies of the catalog, since one was copied over the other. Move all that is in the data folder away, and copy the backup again",
                         folder.folder());
             }

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -8,6 +7,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -78,7 +78,8 @@ public final class HistoryGaps {
                         && held.madeUnder().isAkinTo(roster)
                         && (held.copy().group().serial() > source.group().serial()
                                 || held.madeUnder().recoveredUpTo() > roster.recoveredUpTo()));
-        return !source.wasNeverUsed() && (recovered || overruled || roster.group().hasMajority(vouches.negate()));
+        return !source.wasNeverUsed()
+                && (recovered || overruled || roster.group().hasMajority(vouches.negate()));
     }
 
     /** Returns what a group's seed holds beyond its source. */

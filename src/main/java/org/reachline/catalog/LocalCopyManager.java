@@ -300,7 +300,9 @@ final class LocalCopyManager {
     /** Gives up the copies of a group in which this member has caught up. A group's history does not fork. */
     synchronized void discardLeftoversOf(GroupId group) throws IOException {
         for (HeldCopy held : leftovers()) {
-            if (isSurelyOwn(held) && held.label().group().equals(group) && !held.copy().isMixed(group)) {
+            if (isSurelyOwn(held)
+                    && held.label().group().equals(group)
+                    && !held.copy().isMixed()) {
                 folder.delete(held.copy());
             }
         }

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.cluster.CredentialForms;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -16,6 +15,7 @@ import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
+import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.process.HeapWatch;
 import org.reachline.platform.concurrent.ThreadFailures;
 import org.reachline.platform.store.Release;
@@ -74,11 +74,11 @@ public final class Main {
             CommandLine parser = parser(arguments);
             // Any argument may be quoted in a message or a report.
             if (CredentialForms.occurIn(String.join(" ", arguments))) {
-                String cause = "an argument holds a token or a connection file's text, and is not shown; give the file's path with --cluster";
+                String cause =
+                        "an argument holds a token or a connection file's text, and is not shown; give the file's path with --cluster";
                 return refuse(new ParameterException(parser, cause), arguments, err);
             }
-            int exitCode = parser
-                    .setOut(out)
+            int exitCode = parser.setOut(out)
                     .setErr(err)
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)

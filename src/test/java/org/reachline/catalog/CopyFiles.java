@@ -63,9 +63,6 @@ final class CopyFiles {
                 Cbor.write(Map.of(
                         "generation", generation, "members", roster.group().members())));
         Files.write(copy.folder().resolve("group"), Bytes.concat(content, Ints.toByteArray(Checksum.of(content))));
-        if (Files.exists(copy.log(copy.groupOfLog()))) {
-            Files.move(copy.log(copy.groupOfLog()), copy.log(new GroupId(generation, 0)));
-        }
         Files.deleteIfExists(group.folder(member).resolve("members"));
         Folders.deleteIfExists(aside(group, member));
     }

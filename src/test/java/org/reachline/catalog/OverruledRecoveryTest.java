@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.reachline.testing.KnownIssue;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
@@ -15,6 +14,7 @@ import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A leader with a fast clock changes the members. A node that has missed this is recovered on, and then the others return. */
 class OverruledRecoveryTest {
@@ -40,13 +40,17 @@ class OverruledRecoveryTest {
 
     private static boolean leavesGapBeside(Holding survivors) {
         Holding source = holding(GROUP, FIRST);
-        return HistoryGaps.followsFrom(source.copy(), CHANGED, Map.of(
-                RETURNING, new CatalogRequest.Read.Reply(1, List.of(source)),
-                SURVIVOR, new CatalogRequest.Read.Reply(0, List.of(survivors))));
+        return HistoryGaps.followsFrom(
+                source.copy(),
+                CHANGED,
+                Map.of(
+                        RETURNING, new CatalogRequest.Read.Reply(1, List.of(source)),
+                        SURVIVOR, new CatalogRequest.Read.Reply(0, List.of(survivors))));
     }
 
     private static Holding holding(GroupId group, Roster list) {
         Position last = new Position(1, 100);
-        return new Holding(new CopySummary(group, CopySummary.Condition.READ, true, last, last, 1, 1, 1, Set.of()), list, true);
+        return new Holding(
+                new CopySummary(group, CopySummary.Condition.READ, true, last, last, 1, 1, 1, Set.of()), list, true);
     }
 }

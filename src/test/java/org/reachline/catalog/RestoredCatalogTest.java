@@ -71,7 +71,9 @@ class RestoredCatalogTest {
             group.start("a");
             group.put("job", "later");
             group.stop("a");
-            Process copying = new ProcessBuilder("cp", "-a", backup + "/.", group.folder("a").toString()).start();
+            Process copying = new ProcessBuilder(
+                            "cp", "-a", backup + "/.", group.folder("a").toString())
+                    .start();
             assertThat(copying.waitFor()).isZero();
             List<Path> files = group.files("a");
 

@@ -39,7 +39,8 @@ class MisplacedCredentialsTest {
     @Test
     void whatStandsInPlaceOfTheConnectionFileIsNotQuoted() throws IOException {
         Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
-        for (String value : List.of(text, secret, key, token, Base64.getEncoder().encodeToString(text.getBytes(UTF_8)))) {
+        for (String value :
+                List.of(text, secret, key, token, Base64.getEncoder().encodeToString(text.getBytes(UTF_8)))) {
             for (CommandRun run : List.of(
                     CommandRun.of("status", "--cluster", value),
                     CommandRun.of("catalog", "recover", "--cluster", value),

@@ -1,6 +1,5 @@
 package org.reachline.catalog.disk;
 
-import java.util.Comparator;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -104,11 +104,11 @@ public record Copy(Path folder) {
     }
 
     /**
-     * Tells whether this has the log of another group than its own. One copy was then written over another, and nothing shows whose the
+     * Tells whether this has the logs of two groups. One copy was then written over another, and nothing shows whose the
      * snapshot and the mark are.
      */
-    public boolean isMixed(GroupId own) throws IOException {
-        return logsOfGroups().anyMatch(log -> !groupOf(log).equals(own));
+    public boolean isMixed() throws IOException {
+        return logsOfGroups().count() > 1;
     }
 
     /** The listing fills in what an earlier release has not stored. */

@@ -133,7 +133,9 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
 
     private void awaitFurtherCopies(CompletableFuture<?> leadEnded) {
         Stopwatch time = Stopwatch.createStarted();
-        while (!offers.withMore().isEmpty() && !leadEnded.isDone() && time.elapsed().compareTo(DISK_PATIENCE) < 0) {
+        while (!offers.withMore().isEmpty()
+                && !leadEnded.isDone()
+                && time.elapsed().compareTo(DISK_PATIENCE) < 0) {
             Uninterruptibles.sleepUninterruptibly(POLL);
             offers.gather(transport, offers.withMore(), _ -> MEMBER_PATIENCE);
         }

@@ -43,7 +43,10 @@ final class LeftoverOffers {
 
     /** Lists the holders that are about to have another leftover. */
     List<Peer> withMore() {
-        return all().stream().filter(LeftoverCall.Offer::more).map(LeftoverCall.Offer::holder).toList();
+        return all().stream()
+                .filter(LeftoverCall.Offer::more)
+                .map(LeftoverCall.Offer::holder)
+                .toList();
     }
 
     List<Leftover> leftovers() {

@@ -22,7 +22,7 @@ public record StoredCopy(Table table, CopySummary summary) {
 
     /** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged, or may be another group's. */
     public static StoredCopy read(Copy copy, GroupId group) throws IOException {
-        if (copy.isMixed(copy.groupOfLog())) {
+        if (copy.isMixed()) {
             throw new DamageException(copy.folder() + " holds files of two copies of the catalog");
         }
         try {

@@ -35,7 +35,11 @@ record FailureMessages(
         @Nullable State end) {
     private static final int MOST_CAUSES = 3;
 
-    private enum Response { COMES, NEED_NOT_COME, UNKNOWN }
+    private enum Response {
+        COMES,
+        NEED_NOT_COME,
+        UNKNOWN
+    }
 
     String message() {
         if (property.name().equals(Allowance.FAIR_PATH_EXISTS.word())) {

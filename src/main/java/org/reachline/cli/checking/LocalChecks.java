@@ -1,8 +1,5 @@
 package org.reachline.cli.checking;
 
-import org.reachline.check.Undecided;
-import org.reachline.check.Status;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -12,10 +9,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.local.LocalChecker;
@@ -88,7 +88,9 @@ final class LocalChecks implements Checks {
             }
             // Even a model that is to be tried again waits here, so that the old one is alone first.
             seat.restUntil(before);
-            return before.thenCompose(earlier -> RevisionComparer.appliesTo(own) && !deservesMoreRoom(own, seat) ? compare(own, earlier, sources.get()) : CompletableFuture.completedFuture(own));
+            return before.thenCompose(earlier -> RevisionComparer.appliesTo(own) && !deservesMoreRoom(own, seat)
+                    ? compare(own, earlier, sources.get())
+                    : CompletableFuture.completedFuture(own));
         }
 
         private void finish(Result outcome, OpenModels.Seat seat) {
@@ -102,7 +104,12 @@ final class LocalChecks implements Checks {
     }
 
     LocalChecks(LocalChecker checker, int threads, CheckOptions options, @Nullable Sources old) {
-        this(checker, threads, options, old, new OpenModels(threads, Runtime.getRuntime().maxMemory()));
+        this(
+                checker,
+                threads,
+                options,
+                old,
+                new OpenModels(threads, Runtime.getRuntime().maxMemory()));
     }
 
     LocalChecks(LocalChecker checker, int threads, CheckOptions options, @Nullable Sources old, OpenModels open) {
@@ -110,7 +117,8 @@ final class LocalChecks implements Checks {
         this.options = options;
         this.old = old;
         this.open = open;
-        finishers = ThreadPools.queueing("result-", ModelsAtOnce.of(threads, Runtime.getRuntime().maxMemory()));
+        finishers = ThreadPools.queueing(
+                "result-", ModelsAtOnce.of(threads, Runtime.getRuntime().maxMemory()));
     }
 
     @Override
@@ -126,7 +134,9 @@ final class LocalChecks implements Checks {
     }
 
     private CompletableFuture<Result> checkOld() {
-        return new Check("old", () -> requireNonNull(old), options.withoutFailFast(), null).start().result();
+        return new Check("old", () -> requireNonNull(old), options.withoutFailFast(), null)
+                .start()
+                .result();
     }
 
     private static boolean deservesMoreRoom(Result result, OpenModels.Seat seat) {
@@ -135,8 +145,12 @@ final class LocalChecks implements Checks {
             case Result.Complete complete -> complete.undecided().stream().map(Undecided::message);
             default -> Stream.empty();
         };
-        return seat.wasShared() && Stream.concat(causes, Stream.ofNullable(result.against()).flatMap(against -> against.whyUnfinished().stream()))
-                .anyMatch(Failures::isFullHeap);
+        return seat.wasShared()
+                && Stream.concat(
+                                causes,
+                                Stream.ofNullable(result.against())
+                                        .flatMap(against -> against.whyUnfinished().stream()))
+                        .anyMatch(Failures::isFullHeap);
     }
 
     private static ParsedModel read(Sources sources, OpenModels.Seat seat) {

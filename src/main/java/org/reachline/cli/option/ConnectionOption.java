@@ -1,12 +1,12 @@
 package org.reachline.cli.option;
 
-import java.nio.file.LinkOption;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.web.ClusterClient;

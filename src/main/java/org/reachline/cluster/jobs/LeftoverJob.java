@@ -46,8 +46,7 @@ record LeftoverJob(
     boolean supersedes(JobRecord other, Status othersEnd) {
         return confirmed
                 && othersEnd != Status.COMPLETE
-                && ending.map(own -> own.brief().status() == Status.COMPLETE)
-                        .orElse(!isSameSubmissionAs(other));
+                && ending.map(own -> own.brief().status() == Status.COMPLETE).orElse(!isSameSubmissionAs(other));
     }
 
     long bytes() {

@@ -1,8 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Set;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -11,10 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.raft.Salvage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The part of the {@link LeftoverImporter} that concerns tokens. */
 record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread) {
@@ -42,7 +42,8 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
                 lacking.put(key, TokenLedger.revocationOfEveryone());
             }
         }
-        Map<String, byte[]> gap = HistoryGaps.notesOfMerge(lead, leftover.fingerprints(HistoryGaps.PREFIX).keySet());
+        Map<String, byte[]> gap = HistoryGaps.notesOfMerge(
+                lead, leftover.fingerprints(HistoryGaps.PREFIX).keySet());
         thread.run(() -> {
             if (!gap.isEmpty()) {
                 LOG.warn("The copy that is being merged was recovered or restored. All tokens have ended");

@@ -1,6 +1,5 @@
 package org.reachline.cluster.web;
 
-import org.reachline.cluster.CredentialForms;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
@@ -131,8 +131,7 @@ final class CredentialFilter {
     boolean areIn(byte[] file) {
         return Stream.of(file, gunzippedStart(file))
                 .map(bytes -> new String(bytes, ISO_8859_1).replace("\0", ""))
-                .anyMatch(text -> own.stream().anyMatch(text::contains)
-                        || CredentialForms.occurIn(text));
+                .anyMatch(text -> own.stream().anyMatch(text::contains) || CredentialForms.occurIn(text));
     }
 
     private static byte[] gunzippedStart(byte[] file) {

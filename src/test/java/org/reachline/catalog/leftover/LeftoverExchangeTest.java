@@ -1,6 +1,5 @@
 package org.reachline.catalog.leftover;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -75,7 +75,8 @@ class LeftoverExchangeTest {
             return false;
         };
 
-        leader.collect((OwnMerger) this::union, List.of(LEADER, HOLDER), leadEnded).join();
+        leader.collect((OwnMerger) this::union, List.of(LEADER, HOLDER), leadEnded)
+                .join();
 
         assertThat(catalog).containsOnlyKeys("key");
     }

@@ -19,13 +19,17 @@ import org.reachline.model.task.CheckOptions;
 /** A really full heap may fail any thread, so here the reading of one model throws what it would. */
 @Timeout(120)
 class SecondTryTest {
-    private static final Sources MODEL = new Sources("m.tnces", Map.of("m.tnces",
-            "module M { place p = 1  transition t : p[1, 1] -> p } configuration C { instance m : M }".getBytes(UTF_8)));
+    private static final Sources MODEL = new Sources(
+            "m.tnces",
+            Map.of(
+                    "m.tnces",
+                    "module M { place p = 1  transition t : p[1, 1] -> p } configuration C { instance m : M }"
+                            .getBytes(UTF_8)));
 
     @ParameterizedTest
     @CsvSource({"1, false, COMPLETE", "1, true, COMPLETE", "9, false, FAILED"})
-    void aModelThatMeetsAFullHeapBesideAnotherIsTriedOnceMore(int failures, boolean against, Status status, @TempDir Path data)
-            throws Exception {
+    void aModelThatMeetsAFullHeapBesideAnotherIsTriedOnceMore(
+            int failures, boolean against, Status status, @TempDir Path data) throws Exception {
         OpenModels open = new OpenModels(4, 1L << 40);
         try (LocalChecks checks = new LocalChecks(
                 new LocalChecker(data, 4, 64 << 20), 4, CheckOptions.DEFAULT, against ? MODEL : null, open)) {

@@ -313,10 +313,12 @@ class LeftoverImporterTest {
 
     @ParameterizedTest
     @CsvSource({"CANCELLED", "FAILED"})
-    void anEarlierSubmissionsResultTakesThePlaceOfAnEndingWithoutOneButNotForOtherFiles(Status status) throws IOException {
+    void anEarlierSubmissionsResultTakesThePlaceOfAnEndingWithoutOneButNotForOtherFiles(Status status)
+            throws IOException {
         for (String key : List.of("same", "edited")) {
             LedgerEntry theirs = other.open(submission(key, 1));
-            other.jobs.end(theirs, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
+            other.jobs.end(
+                    theirs, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
             other.await(theirs.ended());
         }
         other.pass(Duration.ofMinutes(50));

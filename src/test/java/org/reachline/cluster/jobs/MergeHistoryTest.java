@@ -92,7 +92,8 @@ class MergeHistoryTest {
                             .isPresent());
         }
         assertThat(completeIn(from))
-                .allMatch(id -> completeIn(into).contains(id) || before.stream().anyMatch(open -> open.job().id().equals(id)));
+                .allMatch(id -> completeIn(into).contains(id)
+                        || before.stream().anyMatch(open -> open.job().id().equals(id)));
         from.ledger().jobs.newest().filter(theirs -> !theirs.ended().isDone()).forEach(theirs -> {
             LedgerEntry now = into.ledger().jobs.find(theirs.job().id()).orElseThrow();
             if (now.ended().isDone() && now.ended().join().status() == Status.CANCELLED) {
@@ -102,7 +103,9 @@ class MergeHistoryTest {
     }
 
     private static List<String> completeIn(Side side) {
-        return side.ledger().jobs.newest()
+        return side.ledger()
+                .jobs
+                .newest()
                 .filter(entry -> entry.ended().isDone() && entry.ended().join().status() == Status.COMPLETE)
                 .map(entry -> entry.job().id())
                 .toList();

@@ -1,8 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.testing.KnownIssue;
-import org.reachline.catalog.HistoryGaps;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,11 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.leftover.LocalPagedTable;
@@ -28,6 +27,7 @@ import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Salvage;
 import org.reachline.cluster.leader.TokenRequestHandler;
 import org.reachline.cluster.protocol.TokenService;
+import org.reachline.testing.KnownIssue;
 
 @Timeout(120)
 class TokenLedgerTest {
@@ -97,7 +97,9 @@ class TokenLedgerTest {
             recovered.merge(third.asLeftover());
 
             for (TestLedger each : List.of(recovered, unaware, third)) {
-                assertThat(List.of("before", "after")).filteredOn(each.tokens::admits).containsExactly("after");
+                assertThat(List.of("before", "after"))
+                        .filteredOn(each.tokens::admits)
+                        .containsExactly("after");
             }
         }
     }
@@ -117,7 +119,9 @@ class TokenLedgerTest {
     }
 
     @Test
-    @KnownIssue(because = "only clocks order two recoveries that never saw each other", failsWith = "the token that the second recovery ended")
+    @KnownIssue(
+            because = "only clocks order two recoveries that never saw each other",
+            failsWith = "the token that the second recovery ended")
     void theLaterOfTwoRecoveriesCountsWhateverTheClocks() throws IOException {
         try (TestLedger fast = TestLedger.form(root.resolve("fast"), LedgerLimits.DEFAULT);
                 TestLedger second = TestLedger.form(root.resolve("second"), LedgerLimits.DEFAULT)) {
@@ -127,12 +131,16 @@ class TokenLedgerTest {
 
             fast.merge(second.asLeftover());
 
-            assertThat(fast.tokens.admits("between")).as("the token that the second recovery ended").isFalse();
+            assertThat(fast.tokens.admits("between"))
+                    .as("the token that the second recovery ended")
+                    .isFalse();
         }
     }
 
     private static void recover(TestLedger catalog, long serial) {
-        catalog.lead.write(Map.of(HistoryGaps.PREFIX + new GroupId(serial, 7).asUuid(), new byte[1]), Set.of()).join();
+        catalog.lead
+                .write(Map.of(HistoryGaps.PREFIX + new GroupId(serial, 7).asUuid(), new byte[1]), Set.of())
+                .join();
     }
 
     @Test

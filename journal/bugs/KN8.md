@@ -7,4 +7,4 @@ Case `KN8`. Found by a model that read the project's records.
 - **Fix:** `CrowdedPaths` asks again whenever the path to an exit has come. Each exit is sought once from each set of entries, so the rounds end. Once all claims are judged, it asks for the routes to their traces too. Queries and failing properties had never done so.
 - **Test:** `LongTracesTest.anExitIsSoughtFromAnEntryWhoseOwnRouteGaveWay`, `CrowdedPathsTest`.
 - **Cost:** Only where paths gave way: a further task for each such group.
-- **What failed, or is left:** A job that fails or stops still asks for no path again (`CrowdedPathsTest.soDoesAJobThatStops`): the questions are cut from answers that cover the whole graph, which it lacks. Found on the way, and open: a query whose trace is left out names the initial configuration (`aQueryNamesTheRightConfigurationWithoutItsTrace`).
+- **Later:** See `stopped-job-lacks-route.md` and `left-out-trace-names-initial-configuration.md` for what this left.

@@ -87,7 +87,8 @@ class ArchitectureTest {
     void commandsThatWaitForNodesDoNotCountTheirOwnSuspension() {
         noClasses()
                 .that()
-                .haveNameMatching(".*\\.(Launch|LocalCluster|GraphLoader|MemberCall|RecoveryCommand|OperatorCalls)")
+                .haveNameMatching(
+                        ".*\\.(Launch|LocalCluster|GraphLoader|MemberCall|RecoveryCommand|OperatorCalls|CatalogAdmin)")
                 .should()
                 .callMethod(Stopwatch.class, "createStarted")
                 .check(PRODUCT);

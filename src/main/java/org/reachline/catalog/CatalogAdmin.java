@@ -16,6 +16,7 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.RunStanding;
+import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -171,7 +172,7 @@ public final class CatalogAdmin {
 
     /** Repeats a step, with whichever member leads, until it has a result. */
     private <T> T withLeader(Peer newcomer, LeaderStep<T> step) throws IOException, InterruptedException {
-        Stopwatch time = Stopwatch.createStarted();
+        Stopwatch time = AwakeClock.startWatch();
         String obstacle = "it took too long";
         do {
             time.stop();

@@ -162,7 +162,7 @@ public final class ClusterRunner implements TaskRunner {
     }
 
     private void noteLossesAmong(Set<Scoped> answered) {
-        for (Scoped one : answered) {
+        for (Scoped one : List.copyOf(answered)) {
             if (!planner.hasKeptGraph(one.request().task())) {
                 answered.remove(one);
                 lostGraphs.add(one);

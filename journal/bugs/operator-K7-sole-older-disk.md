@@ -11,7 +11,7 @@ Case `operator-K7-sole-older-disk`, found by a tester that is a model. **Fixed o
 **Test.** `NotedWritesTest`, and `TokenHistoryTest.noRevokedTokenReturnsWithSnapshotsOfAllDisksOnMachinesThatStayedUp`. The case passes.
 
 **Cost.** Whoever puts back a whole data folder, or a catalog without emptying `DATA` as the manual says, must now run `catalog recover`.
-Two tests of `TokensTest` restore in these ways. They now start as on a restarted machine, with the same steps and demands.
+Two tests each of `TokensTest` and `LocalClusterTest` restore in these ways. They now start as on a restarted machine, with the same steps and demands.
 The case `breakcat2-linked-data-folder-revives-token` takes the very steps of this one, and expects a start. It needs that command now.
 
 **Why no fix exists after a restart of the machine.** All that the node can read went back with the disk, so its start is the same, byte for byte, as the start that followed the backup, where it had to serve. The clock shows only that time has passed, as after a holiday. Considered and dropped: a file's inode (a disk image keeps it, and a moved folder does not); a mark outside `DATA` (a restored machine takes it along, and the documented restore would stall); asking workers or clients (the case has none that outlive the node, and they could only tell of the loss). Even a perfect check could not give the results back: there was one copy.

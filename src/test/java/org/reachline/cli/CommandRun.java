@@ -55,6 +55,12 @@ record CommandRun(int exitCode, String out, String err) {
                 Stream.concat(Stream.of(Main.launcher()), Stream.of(arguments)).toArray());
     }
 
+    /** Starts without the notes in the machine's memory, with which a member on an older disk would wait for the operator. */
+    static CommandRun clusterUpAfterReboot(Path folder, int nodes, int firstPort)
+            throws IOException, InterruptedException {
+        return clusterUp(folder, nodes, firstPort, "RUNTIME_DIRECTORY=" + folder.resolve("new memory"));
+    }
+
     /** Starts small nodes in the folder's subfolder {@code cluster}. Each variable is given as {@code NAME=VALUE}. */
     static CommandRun clusterUp(Path folder, int nodes, int firstPort, String... variables)
             throws IOException, InterruptedException {

@@ -198,7 +198,7 @@ class LocalClusterTest {
         Folders.deleteIfExists(folder.resolve("cluster/node-2"));
         Files.move(folder.resolve("backup"), first);
 
-        up(2).expect(0);
+        CommandRun.clusterUpAfterReboot(folder, 2, firstPort).expect(0);
 
         assertThat(folder.resolve("cluster/node-2/catalog/1/group")).exists();
     }
@@ -221,7 +221,7 @@ class LocalClusterTest {
         Path file = folder.resolve("cluster/cluster.json");
         ClusterFile.read(file).withCatalog(members().subList(1, 2)).write(file);
 
-        up(2).expect(0);
+        CommandRun.clusterUpAfterReboot(folder, 2, firstPort).expect(0);
 
         assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
     }

@@ -118,7 +118,7 @@ class TokensTest {
         Path catalog = folder.resolve("cluster/node-1/catalog");
         Path later = Files.move(catalog, folder.resolve("later"));
         Files.move(folder.resolve("backup"), catalog);
-        upOnARestartedMachine(port);
+        CommandRun.clusterUpAfterReboot(folder, 1, port).expect(0);
         assertThat(run("status", ADA).expect(3).err()).contains("restore");
         run("token", "create", "ada", "-o", "./again.json", OPERATOR).expect(0);
         Files.move(
@@ -152,7 +152,7 @@ class TokensTest {
 
         Folders.deleteIfExists(data);
         Files.move(folder.resolve("backup"), data);
-        upOnARestartedMachine(port);
+        CommandRun.clusterUpAfterReboot(folder, 1, port).expect(0);
 
         assertThat(listJobs(ada)).as("the reply to the revoked token").isEqualTo(401);
     }
@@ -208,12 +208,6 @@ class TokensTest {
         assertThat(run("submit", "./endless.tnces", OPERATOR).expect(3).err())
                 .contains("this model was not sent")
                 .doesNotContain("job");
-    }
-
-    /** With the note in its machine's memory, the member would not start on an older disk at all. */
-    private void upOnARestartedMachine(int port) throws Exception {
-        CommandRun.clusterUp(folder, 1, port, "RUNTIME_DIRECTORY=" + folder.resolve("new memory"))
-                .expect(0);
     }
 
     private void assertOnlyServesJobs(ClusterFile cluster, String token) throws Exception {

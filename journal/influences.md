@@ -29,7 +29,7 @@ Each night has 100 revisions, with seed 1, all against yesterday's model.
 | | After | 9 | 14 | 77 | 77 |
 
 **The gate now passes little on the second plant.** Its modes have invariants of their own, and urgent switches keep the whole line among them. So nearly every instance can influence when such a mode is left,
-and the text cannot tell that from the testers' revisions. The earlier rule on urgent switches cost 45 passes, and this one 11 more. To win them back, the behaviour of both models would have to be compared. That [came later](trial-of-handovers.md).
+and the text cannot tell that from the testers' revisions. The earlier rule on urgent switches cost 45 passes, and this one 11 more. To win them back, the behaviour of both models would have to be compared. That [came later](trial-of-urgency.md).
 Neither plant has a `fair` or `rare` line, so these nights say nothing about that rule.
 
 **Tried and left out.** One rule excused urgent switches if only intervals differed, and both checks had the same configurations, `never_fires` and `vacuous_property`. It passed 33 of that night, and all cases.

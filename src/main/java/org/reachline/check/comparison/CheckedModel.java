@@ -40,14 +40,10 @@ final class CheckedModel {
     private final Map<String, Integer> indexes = new LinkedHashMap<>();
     private final ListMultimap<Integer, Switch> switches = ArrayListMultimap.create();
     private final Map<Integer, NetDigests> digests = new HashMap<>();
-    private final Map<Integer, Positions> positions = new HashMap<>();
     private final Supplier<Influences> influences = Suppliers.memoize(() -> new Influences(this, nets()::get));
     private final ListMultimap<String, Assumption> assumptions;
     private final Map<String, AssumedNet> assumed = new HashMap<>();
     private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
-
-    /** The indexes within one configuration, by name. */
-    record Positions(Map<String, Integer> places, Map<String, Integer> transitions) {}
 
     CheckedModel(Sources sources, Result result) {
         parsed = ModelReader.parse(sources);
@@ -106,15 +102,6 @@ final class CheckedModel {
 
     NetDigests digests(int configuration) {
         return digests.computeIfAbsent(configuration, index -> new NetDigests(nets().get(index), index));
-    }
-
-    Positions positions(int configuration) {
-        return positions.computeIfAbsent(configuration, index -> {
-            Positions found = new Positions(new HashMap<>(), new HashMap<>());
-            nets().get(index).places().forEach(one -> found.places.put(one.name(), found.places.size()));
-            nets().get(index).transitions().forEach(one -> found.transitions.put(one.name(), found.transitions.size()));
-            return found;
-        });
     }
 
     AssumedNet assumed(String configuration) {

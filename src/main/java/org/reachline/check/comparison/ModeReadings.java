@@ -1,9 +1,12 @@
 package org.reachline.check.comparison;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
+import org.reachline.model.Place;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.property.WaitCarrying;
@@ -58,6 +61,28 @@ record ModeReadings(CheckedModel side, Claim claim) {
         return claim instanceof Claim.LeadsTo leads
                 ? move.cannotMake(false, leads.trigger()) && move.cannotMake(true, leads.response())
                 : formulas().allMatch(formula -> move.cannotMakeAtStart(true, formula));
+    }
+
+    /**
+     * Whether it is a wait for modes alone, which only urgent switches can end in time, and a switch keeps no wait from beginning. That is so if the trigger is
+     * settled on entering the source, or is read alike in the target, or the target has none of its places.
+     */
+    boolean onlyAwaitsModes(int source, int target) {
+        if (!(claim instanceof Claim.LeadsTo leads && leads.response() instanceof StateFormula.Marking(var responses))
+                || responses.stream()
+                        .anyMatch(response -> response.places().findAny().isPresent())) {
+            return false;
+        }
+        if (new Move(side, source, target).cannotMake(false, leads.trigger())) {
+            return true;
+        }
+        Set<String> there =
+                side.nets().get(target).places().stream().map(Place::name).collect(Collectors.toSet());
+        return leads.trigger() instanceof StateFormula.Marking(var triggers)
+                && triggers.get(source)
+                        .places()
+                        .noneMatch(place -> there.contains(
+                                side.nets().get(source).places().get(place).name()));
     }
 
     /** Whether it says different things in two configurations even if no place holds a token, as an {@code in} makes it do. */

@@ -5,7 +5,6 @@ import static org.reachline.check.comparison.NetDigests.digest;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
@@ -48,17 +47,18 @@ final class Obligations {
                                 setting("timing", timing.name().toLowerCase(Locale.ROOT)),
                                 setting("initial", nets.get(initial).name())),
                         new PropertyObligations(side).of(properties, outputReadings),
-                        nets.stream().flatMap(net -> invariants(net, side)),
+                        nets.stream()
+                                .flatMap(net -> invariants(net, side))
+                                .flatMap(one -> watched(one, Kind.INVARIANT_WATCH, side)),
                         requiredEvents.stream()
                                 .map(event -> required(
                                         event, nets.get(event.configuration()).name()))
-                                .flatMap(one -> watched(one, Kind.EVENT_WATCH, side, _ -> Map.of()))));
+                                .flatMap(one -> watched(one, Kind.EVENT_WATCH, side))));
         };
     }
 
-    private static Stream<Obligation> watched(
-            Obligation claim, Kind kind, CheckedModel side, Watch.Restating restating) {
-        return Stream.of(claim, Escapes.fromWatch(side, claim, kind, _ -> true, restating));
+    private static Stream<Obligation> watched(Obligation claim, Kind kind, CheckedModel side) {
+        return Stream.of(claim, Escapes.fromWatch(side, claim, kind, _ -> true));
     }
 
     /** Either value of each can hide a fault: one that needs a path, or the lack of one. */
@@ -70,23 +70,19 @@ final class Obligations {
     /** Those of a configuration, entered or not: its own, the inherited ones and those of its instances. */
     private static Stream<Obligation> invariants(Configuration net, CheckedModel side) {
         return net.invariants().stream()
-                .flatMap(invariant -> watched(
-                        new Obligation(
-                                Kind.INVARIANT,
-                                invariant.name(),
-                                side.digests(side.indexOf(net.name())).of(invariant.formula()),
-                                Extent.WHOLE,
-                                net.name(),
-                                invariant
-                                        .formula()
-                                        .places()
-                                        .distinct()
-                                        .map(place -> net.places().get(place).name())
-                                        .toList(),
-                                new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, net.name())),
-                        Kind.INVARIANT_WATCH,
-                        side,
-                        writer -> writer.ofInvariant(invariant.formula())));
+                .map(invariant -> new Obligation(
+                        Kind.INVARIANT,
+                        invariant.name(),
+                        side.digests(side.indexOf(net.name())).of(invariant.formula()),
+                        Extent.WHOLE,
+                        net.name(),
+                        invariant
+                                .formula()
+                                .places()
+                                .distinct()
+                                .map(place -> net.places().get(place).name())
+                                .toList(),
+                        new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, net.name())));
     }
 
     /** Which transitions send the event, and which act on it, is a matter of the plant. */

@@ -19,7 +19,6 @@ import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
-import org.reachline.model.Formula;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
@@ -131,12 +130,8 @@ final class PropertyObligations {
             LiveSteps steps = new LiveSteps(side, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
             Obligation claim = add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
-            obligations.add(Escapes.fromWatch(
-                    side,
-                    claim,
-                    Kind.WATCH,
-                    property.claim().scope()::covers,
-                    writer -> writer.ofLocalLive(live.get())));
+            obligations.add(
+                    Escapes.fromWatch(side, claim, Kind.WATCH, property.claim().scope()::covers));
             return;
         }
         NetDigests digests = side.digests(index);
@@ -145,10 +140,10 @@ final class PropertyObligations {
             case Claim.Holds(StateFormula formula, StateFormula premise, var _) -> {
                 HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
                 Obligation claim = add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
-                obligations.add(asInvariant(formula, index)
-                        .map(invariant -> Escapes.fromWatch(
-                                side, claim, Kind.WATCH, _ -> true, writer -> writer.ofInvariant(invariant)))
-                        .orElseGet(() -> Escapes.fromPaths(side, claim)));
+                obligations.add(
+                        isAboutSingleStates(formula)
+                                ? Escapes.fromWatch(side, claim, Kind.WATCH, _ -> true)
+                                : Escapes.fromPaths(side, claim));
             }
             case Claim.LeadsTo(
                     StateFormula trigger,
@@ -160,23 +155,19 @@ final class PropertyObligations {
                 Bounds bounds = new Bounds(least, limit);
                 Obligation claim = add(Kind.PROPERTY, property, meaning, bounds, where, reads);
                 add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
-                obligations.add(Escapes.fromWatch(
-                        side, claim, Kind.WATCH, scope::covers, writer -> writer.of(property.claim())));
+                obligations.add(Escapes.fromWatch(side, claim, Kind.WATCH, scope::covers));
             }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());
         }
     }
 
-    /** Returns the condition of an {@code AG} that speaks only of the marking, and so says no more than an invariant. */
-    private static Optional<Formula> asInvariant(StateFormula formula, int configuration) {
+    /** Whether it is an {@code AG} of a condition on the marking, and so says no more than an invariant. */
+    private static boolean isAboutSingleStates(StateFormula formula) {
         return formula
-                                instanceof
-                                StateFormula.Not(
-                                        StateFormula.ExistsUntil(var through, StateFormula.Marking(var faults)))
-                        && through.equals(StateFormula.truth())
-                ? Optional.of(new Formula.Not(faults.get(configuration)))
-                : Optional.empty();
+                        instanceof
+                        StateFormula.Not(StateFormula.ExistsUntil(StateFormula through, StateFormula.Marking _))
+                && through.equals(StateFormula.truth());
     }
 
     private WaitRoutes routesOf(Property property, int configuration) {

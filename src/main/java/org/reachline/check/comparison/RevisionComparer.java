@@ -29,7 +29,7 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
-import org.reachline.check.comparison.HandoverTrial.Outcome;
+import org.reachline.check.comparison.UrgencyTrial.Outcome;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.ParsedModel;
@@ -66,9 +66,9 @@ public final class RevisionComparer {
                 || result.status() == Status.FAILED;
     }
 
-    /** Checks a further model for the same job, as if a part of the time limit were spent. */
+    /** Checks a further model for the same job. */
     public interface Checker {
-        CompletableFuture<Result> check(Supplier<ParsedModel> model, Duration spent);
+        CompletableFuture<Result> check(Supplier<ParsedModel> model, CheckOptions options);
     }
 
     /**
@@ -79,14 +79,14 @@ public final class RevisionComparer {
      */
     public static CompletableFuture<Result> add(
             Result result, Result old, Sources sources, CheckOptions options, Checker checker, Executor steps) {
-        List<HandoverTrial> trials = new ArrayList<>();
+        List<UrgencyTrial> trials = new ArrayList<>();
         return CompletableFuture.supplyAsync(
                         () -> inTime(options, result, () -> add(result, old, sources, Outcome.NONE, trials::add)),
                         steps)
                 .thenCompose(byText -> trials.isEmpty()
                         ? CompletableFuture.completedFuture(byText)
                         : CompletableFuture.completedFuture(trials.removeFirst())
-                                .thenComposeAsync(trial -> trial.run(checker, steps), steps)
+                                .thenComposeAsync(trial -> trial.run(checker, options, steps), steps)
                                 .thenApplyAsync(
                                         tried -> tried.equals(Outcome.NONE)
                                                 ? byText
@@ -104,11 +104,11 @@ public final class RevisionComparer {
     }
 
     private static Result add(
-            Result result, Result old, Sources sources, Outcome tried, Consumer<HandoverTrial> wanted) {
+            Result result, Result old, Sources sources, Outcome tried, Consumer<UrgencyTrial> wanted) {
         RevisionComparer comparer = new RevisionComparer(new CheckedModel(sources, result), old);
         RevisionComparison comparison = old.status() == Status.INVALID
                 ? comparer.withNothing()
-                : comparer.with(new CheckedModel(OldModel.of(sources), old), tried, wanted);
+                : comparer.with(new CheckedModel(OldModel.of(sources), old), sources, tried, wanted);
         return (sources.asked().knownByName() ? comparison.knownByName() : comparison).addedTo(result);
     }
 
@@ -151,11 +151,11 @@ public final class RevisionComparer {
                 doubt(now));
     }
 
-    private RevisionComparison with(CheckedModel old, Outcome tried, Consumer<HandoverTrial> wanted) {
+    private RevisionComparison with(CheckedModel old, Sources sources, Outcome tried, Consumer<UrgencyTrial> wanted) {
         Edits edits = Edits.between(old.text, revised.text);
         boolean same = SameModel.test(old, revised);
         Weakenings weakenings = new Weakenings(old, revised, edits, same, tried);
-        weakenings.trial().ifPresent(wanted);
+        weakenings.trial(sources).ifPresent(wanted);
         Set<Finding> fresh = lacking(now, before, RevisionComparer::sortOf, same);
         Set<Finding> gone = lacking(before, now, RevisionComparer::sortOf, same);
         Set<Finding> shared = Sets.difference(now, fresh);

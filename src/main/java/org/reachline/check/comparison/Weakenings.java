@@ -13,11 +13,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Finding;
-import org.reachline.check.comparison.HandoverTrial.Doubt;
-import org.reachline.check.comparison.HandoverTrial.Subject;
+import org.reachline.check.Result;
 import org.reachline.check.comparison.InheritanceGaps.Gap;
 import org.reachline.check.comparison.Obligation.Kind;
+import org.reachline.check.comparison.UrgencyTrial.Doubt;
+import org.reachline.check.comparison.UrgencyTrial.Subject;
 import org.reachline.model.language.Edits;
+import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.text.ModuleDemands;
 import org.reachline.semantics.warning.Phrases;
@@ -42,12 +44,9 @@ final class Weakenings {
     private final Map<Finding, Kind> unasked = new HashMap<>();
 
     /** @param sameModel whether {@link SameModel} has paired all obligations of the configurations, whatever their names */
-    Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel, HandoverTrial.Outcome tried) {
+    Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel, UrgencyTrial.Outcome tried) {
         cleared = tried.cleared();
-        if (tried.error() != null) {
-            statements.put(
-                    "the further check of urgent switches has no verdict: " + tried.error(), Obligation.EVERYWHERE);
-        }
+        tried.remarks().forEach(remark -> statements.put(remark, Obligation.EVERYWHERE));
         this.old = old;
         this.revised = revised;
         edited = Set.copyOf(edits.modules());
@@ -153,10 +152,10 @@ final class Weakenings {
         return unasked.keySet();
     }
 
-    /** Returns the trial of those losses that further checks may disprove. */
-    Optional<HandoverTrial> trial() {
-        return old.isComplete() && revised.isComplete() && !doubts.isEmpty()
-                ? Optional.of(new HandoverTrial(old.parsed, revised.parsed, doubts))
+    /** Returns the trial of those losses that a further check may disprove. */
+    Optional<UrgencyTrial> trial(Sources sources) {
+        return revised.result instanceof Result.Complete own && !doubts.isEmpty()
+                ? Optional.of(new UrgencyTrial(sources, own, doubts))
                 : Optional.empty();
     }
 

@@ -172,9 +172,8 @@ final class LocalChecks implements Checks {
                         earlier,
                         sources,
                         options,
-                        (model, spent) -> checker.check(
-                                        own.model(), Duration.ZERO, spent, model, options.forFollowUps())
-                                .result(),
+                        (model, further) ->
+                                checker.check(own.model(), model, further).result(),
                         step -> finishers.execute(() -> new JobBudget().run(step)))
                 .exceptionallyCompose(failure -> Completions.unwrap(failure) instanceof OutOfMemoryError full
                         ? CompletableFuture.completedFuture(RevisionComparer.uncompared(own, Failures.describe(full)))

@@ -111,8 +111,8 @@ final class ClusterJob {
                 spec.options().withoutFailFast());
     }
 
-    private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, Duration used) {
-        return check(model, Duration.ZERO, used, spec.options().forFollowUps());
+    private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, CheckOptions options) {
+        return check(model, Duration.ZERO, Duration.ZERO, options);
     }
 
     private static ParsedModel read(Sources model) {

@@ -66,7 +66,7 @@ public final class ModelReader {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
             }
-            return readText(files, main, questions);
+            return readText(files, main, questions, Set.of());
         }
         if (!questions.constants().isEmpty()) {
             throw new ModelException(main.name(), "a PNML net has no constants that could be set");
@@ -81,6 +81,12 @@ public final class ModelReader {
             properties = readFormulas(file, net.model());
         }
         return new ParsedModel(net.model(), properties, net.unread());
+    }
+
+    /** Reads a text that has been read before, as if the switches of some names were not urgent. */
+    public static ParsedModel parseWithoutUrgency(Sources sources, Set<String> switches) {
+        FileIndex files = new FileIndex(sources);
+        return readText(files, files.main(), sources.asked(), switches);
     }
 
     /** Whether the files parse and declare something, but neither have nor need a configuration: they are there to be imported. */
@@ -190,9 +196,17 @@ public final class ModelReader {
         return file.read(reader);
     }
 
-    private static ParsedModel readText(FileIndex files, SourceFile main, Questions questions) {
+    private static ParsedModel readText(FileIndex files, SourceFile main, Questions questions, Set<String> notUrgent) {
         ModelBuilder builder = new ModelBuilder();
-        visit(files, main, questions.constants(), builder::add);
+        visit(
+                files,
+                main,
+                questions.constants(),
+                declaration -> builder.add(
+                        declaration instanceof Declaration.Switch change
+                                        && notUrgent.contains(change.name().text())
+                                ? change.withoutUrgency()
+                                : declaration));
         Model model = builder.build(main.name());
         return new ParsedModel(
                 model,

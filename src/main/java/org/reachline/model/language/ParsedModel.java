@@ -2,6 +2,7 @@ package org.reachline.model.language;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.pnml.UnreadToolData;
@@ -40,6 +41,23 @@ public record ParsedModel(
         unkeptInstances = List.copyOf(unkeptInstances);
         droppedInvariants = List.copyOf(droppedInvariants);
         bases = Map.copyOf(bases);
+    }
+
+    /** Returns it with only those properties that a test accepts. */
+    public ParsedModel withProperties(Predicate<Property> kept) {
+        return new ParsedModel(
+                model,
+                openInputs,
+                requiredEvents,
+                unkeptInstances,
+                droppedInvariants,
+                bases,
+                guardHashes,
+                findingRules,
+                properties.stream().filter(kept).toList(),
+                outputReadings,
+                assumptions,
+                unreadToolData);
     }
 
     public ParsedModel(Model model, List<Property> properties) {

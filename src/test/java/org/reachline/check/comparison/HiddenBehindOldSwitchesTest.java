@@ -109,6 +109,97 @@ final class HiddenBehindOldSwitchesTest {
     }
 
     @Test
+    void aJamMayNotComeAfterAModeThatHoldsTheLine(@TempDir Path folder) {
+        String old = plant(
+                        new Trap(
+                                "#day",
+                                "invariant rule : not press.stuck and shift.early + shift.over == 1",
+                                JAM + "chips >= 3 and not dark"),
+                        3)
+                + "configuration Clear { instance press : Press  instance lamp : Lamp }  switch release : Night -> Clear keep all";
+        assertHidden(folder, old, withShift(old.replace("room = 2", "room = 3"), 5));
+    }
+
+    @Test
+    void aPauseThatHasAlwaysStoppedThePressMayNotHideAJam(@TempDir Path folder) {
+        String old = """
+                module Press { input condition go  place idle = 1, busy, jammed
+                  transition start : idle -> busy when go  transition finish : busy[3, 3] -> idle }
+                module Lamp { output condition power = lit  place lit = 1  transition blink : lit[2, 2] -> lit }
+                configuration Pause { instance press : Press  instance lamp : Lamp }
+                configuration Run extends Pause { connect lamp.power -> press.go  property alive : live press }
+                switch rest : Run -> Pause keep all  urgent switch pause : Run -> Pause when press.jammed keep all
+                switch resume : Pause -> Run when not press.jammed keep all  initial Run
+                """;
+        assertHidden(
+                folder,
+                old,
+                old.replace("transition finish", "anytime transition jam : busy -> jammed  transition finish"));
+    }
+
+    @Test
+    void aWaitMayNotBeSplitAmongModes(@TempDir Path folder) {
+        String old = """
+                module Press { place idle = 1, busy, cool = 1, hot
+                  transition start : idle[1, inf] + cool -> busy + cool  transition finish : busy[3, 3] -> idle
+                  transition trip : cool[5, inf] -> hot when busy  transition reset : hot -> cool when idle }
+                configuration Run { instance press : Press }  configuration Alarm extends Run { }  configuration Cool extends Run { }
+                urgent switch trip : Run -> Alarm when press.hot keep all  urgent switch onward : Alarm -> Cool keep all
+                urgent switch back : Cool -> Run when press.cool keep all  initial Run
+                property cycle : (in Run and press.busy) leads to (press.idle or not in Run) within 7
+                """;
+        assertHidden(folder, old, old.replace("busy[3, 3]", "busy[12, 12]"));
+    }
+
+    @Test
+    void aFairLineExcusesNoEndlessRetry(@TempDir Path folder) {
+        String old = plant(
+                new Trap(
+                        "#day",
+                        "property rule : press.busy leads to press.idle",
+                        "transition retry : busy[3, 3] -> busy  fair finish"),
+                3);
+        assertHidden(folder, old, withShift(old.replace("busy[3, 3] -> idle", "busy[3, 3] -> idle when chips < 2"), 5));
+    }
+
+    @Test
+    void aWaitForAModeCountsOnlyIfItsTriggerIsLeftBehind(@TempDir Path folder) {
+        String prompt = plant(new Trap("#top", "property rule : shift.over leads to not in Day within 9", ""), 3);
+        String alarm =
+                plant(new Trap("#top", "property rule : in Day and press.chips >= 3 leads to in Off within 0", ""), 3);
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.verdict(prompt, withShift(prompt, 5))).isEqualTo(Verdict.NOTHING_NEW);
+        }
+        assertHidden(folder, alarm, withShift(alarm.replace("room = 2", "room = 3"), 5));
+    }
+
+    @Test
+    void aModelThatOnlyUrgencyBoundsIsUnsure(@TempDir Path folder) {
+        String old = """
+                module Belt { place motor = 1, parts  transition bring : motor[2, 2] -> motor + parts when go  input condition go }
+                module Lamp { output condition power = lit  place lit = 1  transition blink : lit[2, 2] -> lit }
+                configuration Full { instance belt : Belt  instance lamp : Lamp }
+                configuration Fill extends Full { connect lamp.power -> belt.go  invariant runs : belt.motor }
+                urgent switch full : Fill -> Full when belt.parts >= 3 keep all  initial Fill
+                """;
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.compare(old, old.replace("motor[2, 2]", "motor[3, 3]"))
+                            .against()
+                            .weakened())
+                    .anyMatch(line -> line.startsWith("the check without urgent switches has no verdict"));
+        }
+    }
+
+    private static void assertHidden(Path folder, String old, String hiding) {
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(Findings.of(gate.check(hiding))).isEmpty();
+            assertThat(gate.verdict(old, hiding)).isEqualTo(Verdict.UNSURE);
+            assertThat(gate.compare(old, hiding).against().weakened())
+                    .anyMatch(line -> line.endsWith("is not shown to hold without urgent switches"));
+        }
+    }
+
+    @Test
     void aFurtherCheckWithoutAVerdictClearsNothing(@TempDir Path folder) {
         String old = plant(TRAPS.getFirst(), 3);
         String revised = withShift(old, 20);
@@ -125,7 +216,7 @@ final class HiddenBehindOldSwitchesTest {
 
             assertThat(result.against().verdict(result.status())).isEqualTo(Verdict.UNSURE);
             assertThat(result.against().weakened())
-                    .contains("the further check of urgent switches has no verdict: no room");
+                    .contains("the check without urgent switches has no verdict: no room");
         }
     }
 

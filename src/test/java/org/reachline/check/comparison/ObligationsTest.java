@@ -249,18 +249,24 @@ final class ObligationsTest {
 
     @Test
     void anOldUrgentSwitchMayNotGainACause() {
-        String text = PRESS.formatted("") + """
+        String text = PRESS.formatted("place stuck  transition jam : busy[5, inf] -> stuck") + """
                 module Relay { input condition coil  place open = 1, closed  transition pull : open -> closed when coil }
-                configuration A { instance press : Press(%d)  instance relay : Relay  %s  invariant sound : press.idle or press.busy }
+                configuration A { instance press : Press(%d)  instance relay : Relay  %s  invariant sound : not press.stuck }
                 configuration B { instance press : Press(3) }
                 urgent switch go : A -> B when relay.closed keep press  switch service : A -> B  initial A
                 """;
 
+        String cause = "connect press.working -> relay.coil";
+
         expect(text.formatted(3, ""), text.formatted(2, ""), null);
-        expect(
-                text.formatted(3, ""),
-                text.formatted(3, "connect press.working -> relay.coil"),
-                "an urgent switch leads away from invariant sound, and keeps what it watches, in A");
+        expect(text.formatted(3, ""), text.formatted(3, cause), null);
+        assertThat(gate.verdict(text.formatted(3, ""), text.formatted(9, ""))).isEqualTo(Verdict.NEW);
+        assertThat(gate.verdict(text.formatted(3, ""), text.formatted(9, cause)))
+                .isEqualTo(Verdict.UNSURE);
+        assertThat(against(text.formatted(3, ""), text.formatted(9, cause)).weakened())
+                .containsExactly(
+                        "sound is not shown to hold without urgent switches",
+                        "an urgent switch leads away from invariant sound, and keeps what it watches, in A");
     }
 
     @Test

@@ -44,4 +44,19 @@ final class RetimingTest {
                     .isEqualTo(Verdict.NOTHING_NEW);
         }
     }
+
+    @Test
+    @KnownIssue(because = "without the switch, the old model breaks the claim too", failsWith = "a slower belt")
+    void aHarmlessEditPassesThoughOnlyAnUrgentSwitchKeepsAClaim(@TempDir Path folder) {
+        String old = """
+                module Belt { place motor = 1, room = 4, parts  transition turn : motor[2, 2] -> motor  transition bring : room -> parts on turn }
+                configuration Full { instance belt : Belt }  configuration Fill extends Full { invariant fits : belt.parts <= 3 }
+                urgent switch full : Fill -> Full when belt.parts >= 3 keep all  initial Fill
+                """;
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.verdict(old, old.replace("[2, 2]", "[3, 3]")))
+                    .as("a slower belt")
+                    .isEqualTo(Verdict.NOTHING_NEW);
+        }
+    }
 }

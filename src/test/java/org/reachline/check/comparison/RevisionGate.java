@@ -3,13 +3,10 @@ package org.reachline.check.comparison;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.Models;
 
@@ -34,7 +31,8 @@ final class RevisionGate implements AutoCloseable {
                         check(old),
                         Models.sources(revised).withAgainst(Models.sources(old)),
                         options,
-                        (model, _) -> check(model),
+                        (model, further) ->
+                                checker.check("model", model, further).result(),
                         Runnable::run)
                 .join();
     }
@@ -46,11 +44,10 @@ final class RevisionGate implements AutoCloseable {
 
     Result check(String text) {
         return results.computeIfAbsent(
-                text, _ -> check(() -> ModelReader.parse(Models.sources(text))).join());
-    }
-
-    private CompletableFuture<Result> check(Supplier<ParsedModel> model) {
-        return checker.check("model", model, options).result();
+                text,
+                _ -> checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
+                        .result()
+                        .join());
     }
 
     @Override

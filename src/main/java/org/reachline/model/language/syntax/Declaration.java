@@ -68,5 +68,9 @@ public sealed interface Declaration {
     /** A switch; without {@code when}, its guard is an empty conjunction. */
     record Switch(
             Name name, Name source, Name target, Expression guard, boolean keepsAll, List<Name> kept, boolean urgent)
-            implements Declaration {}
+            implements Declaration {
+        public Switch withoutUrgency() {
+            return new Switch(name, source, target, guard, keepsAll, kept, false);
+        }
+    }
 }

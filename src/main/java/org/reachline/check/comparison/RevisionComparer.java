@@ -249,14 +249,24 @@ public final class RevisionComparer {
         return revised.result instanceof Result.Complete complete ? complete.undecidedNames() : List.of();
     }
 
-    /** Returns why the old model has no verdict, or none on any of some findings that its result lacks. */
+    /**
+     * Returns why the old model has no verdict, or none on any of some findings that its result lacks. Without such findings, it names the
+     * properties whose values cannot be compared.
+     */
     private @Nullable String doubt(Set<Finding> fresh) {
-        if (oldResult instanceof Result.Complete earlier
-                && !fresh.isEmpty()
-                && earlier.undecidedNames().containsAll(names(fresh))) {
-            return "undecided: " + String.join(", ", names(fresh));
+        if (oldResult instanceof Result.Complete earlier) {
+            Set<String> undecided = Set.copyOf(earlier.undecidedNames());
+            List<String> open = fresh.isEmpty() ? ownPropertiesAmong(undecided) : names(fresh);
+            return !open.isEmpty() && undecided.containsAll(open) ? "undecided: " + String.join(", ", open) : null;
         }
         return oldResult instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null;
+    }
+
+    private List<String> ownPropertiesAmong(Set<String> wanted) {
+        return names(properties(revised.result).stream()
+                .map(Finding::of)
+                .filter(property -> property.isOwnProperty() && wanted.contains(property.name()))
+                .collect(Collectors.toSet()));
     }
 
     private static List<String> names(Set<Finding> findings) {

@@ -10,7 +10,6 @@ import org.reachline.check.Result;
 import org.reachline.check.Undecided;
 import org.reachline.check.report.AgainstText;
 import org.reachline.model.Location;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** The old model's check is complete, but has left a property undecided. */
@@ -26,7 +25,6 @@ final class UndecidedOldModelTest {
     Path folder;
 
     @Test
-    @KnownIssue(because = "OLD's undecided properties are named only for new findings", failsWith = "NO VERDICT")
     void aValueThatCannotBeComparedIsRemarkedOn() {
         assertThat(firstLine(LINE.formatted(4, ""))).isEqualTo("no new finding, but the old model has NO VERDICT");
     }

@@ -21,7 +21,7 @@ The last is a flaw of the design: a mode usually lacks a claim because it would 
 
 Each of those cases, like the earlier ones, had the same control: without `urgent`, the check finds the fault. `UrgencyTrial` makes that control the rule.
 It reads the revision again with the doubtful switches not urgent, and checks it. That graph has every path of the real one, and those that the switches cut short. A claim that still holds has missed nothing.
-Nothing is restated, the old model is not checked again, and nothing is excused because the old model fails it. It has about 400 lines fewer than the first design.
+Nothing is restated, the old model is not checked again, and nothing is excused because the old model fails it. It has about 350 lines fewer than the first design.
 
 One kind of claim must fail such a check: a top-level wait for a mode, such as `door.ajar leads to in Suspended within 0`, asks for the urgency itself. The generated plant has five.
 Such a wait is exempt, unless the switch takes its trigger's places to a mode in which the trigger is not read.

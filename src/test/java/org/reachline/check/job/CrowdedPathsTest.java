@@ -14,6 +14,7 @@ import org.reachline.check.ScriptedRunner;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Jobs whose traces may have 100 moves, so that the path to the exit to B leaves no room for that to C. */
@@ -87,6 +88,15 @@ final class CrowdedPathsTest {
 
         assertThat(witness.traceLeftOut()).isNotNull();
         assertThat(witness.configuration()).isNull();
+    }
+
+    @Test
+    @KnownIssue(because = "a verdict knows its configuration only from its trace", failsWith = "the configuration")
+    void aQueryNamesTheRightConfigurationWithoutItsTrace() {
+        assertThat(witnessOf(Models.sources(TOO_FAR.formatted("")).withQuery("in C"))
+                        .configuration())
+                .as("the configuration")
+                .isEqualTo("C");
     }
 
     @Test

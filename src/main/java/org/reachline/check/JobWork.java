@@ -37,6 +37,14 @@ public record JobWork(
     }
 
     JobWork withoutGraph() {
+        return with(seconds, true);
+    }
+
+    public JobWork after(Duration elapsed) {
+        return with(elapsed.toMillis() / 1000.0, graphMissing);
+    }
+
+    private JobWork with(double otherSeconds, boolean lacksGraph) {
         return new JobWork(
                 exploredStates,
                 componentsBuilt,
@@ -45,7 +53,7 @@ public record JobWork(
                 resumedStates,
                 bytesSent,
                 savedCpuSeconds,
-                seconds,
-                true);
+                otherSeconds,
+                lacksGraph);
     }
 }

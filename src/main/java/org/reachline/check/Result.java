@@ -81,6 +81,10 @@ public sealed interface Result {
 
         /** Returns the same result, which says that the graph it was to keep is missing. */
         public Complete withoutGraph() {
+            return withWork(work.withoutGraph());
+        }
+
+        public Complete withWork(JobWork other) {
             return new Complete(
                     model,
                     job,
@@ -91,7 +95,7 @@ public sealed interface Result {
                     properties,
                     undecided,
                     warnings,
-                    work.withoutGraph(),
+                    other,
                     against);
         }
 

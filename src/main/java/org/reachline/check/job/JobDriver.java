@@ -337,7 +337,8 @@ final class JobDriver implements Job {
         if (second == null || !error.equals(options.timeLimitError())) {
             finish(own);
         } else {
-            var _ = second.result.thenAccept(other -> step(() -> finish(VerdictsFirst.fuller(own, other))));
+            var _ = second.result.thenAccept(
+                    other -> step(() -> finish(VerdictsFirst.fuller(own, other, label.elapsed()))));
         }
     }
 

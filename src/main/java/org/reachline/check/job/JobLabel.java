@@ -25,7 +25,11 @@ record JobLabel(String model, String job, long submittedNanos, Duration spent) {
     }
 
     JobWork timed(Work work) {
-        return JobWork.of(work, Duration.ofNanos(System.nanoTime() - submittedNanos));
+        return JobWork.of(work, elapsed());
+    }
+
+    Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - submittedNanos);
     }
 
     Result unanswered(Status status, String error) {

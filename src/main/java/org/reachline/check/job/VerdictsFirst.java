@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,11 +68,22 @@ final class VerdictsFirst implements TaskRunner {
     }
 
     /** Returns the result of a job at its time limit, or else the second driver's, if that agrees with it and decides more. */
-    static Result fuller(Result late, Result early) {
+    static Result fuller(Result late, Result early, Duration elapsed) {
         boolean decidesMore = late instanceof Result.Complete known
                 ? (early instanceof Result.Complete other && extendsVerdicts(known, other))
                 : (late instanceof Result.Unanswered && !(early instanceof Result.Unanswered));
-        return decidesMore ? early : late;
+        return switch (early) {
+            case Result.Complete complete
+            when decidesMore -> complete.withWork(complete.work().after(elapsed));
+            case Result.Stopped stopped
+            when decidesMore ->
+                new Result.Stopped(
+                        stopped.model(),
+                        stopped.job(),
+                        stopped.counterexample(),
+                        stopped.work().after(elapsed));
+            default -> late;
+        };
     }
 
     private static boolean extendsVerdicts(Result.Complete known, Result.Complete other) {

@@ -49,6 +49,11 @@ final class VerdictsFirstTest {
     }
 
     @Test
+    void theResultHasTheWholeJobsTime() {
+        assertThat(check(LINE).work().seconds()).isGreaterThanOrEqualTo(0.99 * LIMIT_MILLIS / 1000);
+    }
+
+    @Test
     void theCountBehindAnExitDoesNotWaitForItsPath() {
         Result.Complete result = check("""
                 module Batch { place left = 3  transition make : left -> }

@@ -20,13 +20,14 @@ The last is a flaw of the design: a mode usually lacks a claim because it would 
 ## Second design: let the switch wait
 
 Each of those cases, like the earlier ones, had the same control: without `urgent`, the check finds the fault. `UrgencyTrial` makes that control the rule.
-It reads the revision again with the doubtful switches not urgent, and checks it. That graph has every path of the real one, and those that the switches cut short. A claim that still holds has missed nothing.
+It reads the revision again with no urgent switch out of a mode in doubt, and checks it. That graph has every path of the real one, and those that the switches cut short. A claim that still holds has missed nothing.
 Nothing is restated, the old model is not checked again, and nothing is excused because the old model fails it. It has about 350 lines fewer than the first design.
 
 One kind of claim must fail such a check: a top-level wait for a mode, such as `door.ajar leads to in Suspended within 0`, asks for the urgency itself. The generated plant has five.
-Such a wait is exempt, unless the switch takes its trigger's places to a mode in which the trigger is not read.
+Such a wait is exempt, unless the switch takes an instance that can influence its trigger to a mode in which the trigger is not read.
 
-The check stops at about 16 times the revision's states, or a million, since only urgency may bound the model. The revision is then unsure.
+The check stops at about 16 times the states of the largest mode in doubt, or a million, and after ten minutes plus 16 times the revision's time, since only urgency may bound the model. The revision is then unsure.
+A second tester found [four holes](bugs/breakgate3-holes-of-the-trial.md) in its first form.
 
 **Not built.** To carry `Share.neverFired` in results needs no further check. But a bin that overflows may need no new transition, and a shorter mode would hide that.
 
@@ -39,7 +40,7 @@ Each night has 100 revisions, all against yesterday's model. Only seed 1 was loo
 | `--plant modes --largest 3.6e3` | 1 | 0.5.0 | 65 | 14 | 21 |
 | | | 6f0eb7c1 | 9 | 14 | 77 |
 | | | First design | 54 | 14 | 32 |
-| | | Second design | 60 | 14 | 26 |
+| | | Second design | 58 | 14 | 28 |
 | The same, with 2 invalid | 2 | 0.5.0 | 65 | 15 | 18 |
 | | | 6f0eb7c1 | 12 | 15 | 71 |
 | | | First design | 54 | 15 | 29 |

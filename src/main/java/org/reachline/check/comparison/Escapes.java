@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
@@ -131,9 +130,7 @@ final class Escapes implements Extent {
                         .map(finding -> new UrgencyTrial.Doubt(
                                 finding.rule(),
                                 own.escapes.get().stream()
-                                        .filter(escape -> !escape.isAskedFor().getAsBoolean())
-                                        .map(escape -> escape.change().name())
-                                        .collect(Collectors.toSet())))
+                                        .allMatch(escape -> escape.isAskedFor().getAsBoolean())))
                 : Optional.empty();
     }
 

@@ -1,12 +1,11 @@
 package org.reachline.check.comparison;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
-import org.reachline.model.Place;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.property.WaitCarrying;
@@ -65,7 +64,7 @@ record ModeReadings(CheckedModel side, Claim claim) {
 
     /**
      * Whether it is a wait for modes alone, which only urgent switches can end in time, and a switch keeps no wait from beginning. That is so if the trigger is
-     * settled on entering the source, or is read alike in the target, or the target has none of its places.
+     * settled on entering the source, or is read alike in the target, or the target has no instance that can influence it.
      */
     boolean onlyAwaitsModes(int source, int target) {
         if (!(claim instanceof Claim.LeadsTo leads && leads.response() instanceof StateFormula.Marking(var responses))
@@ -76,13 +75,11 @@ record ModeReadings(CheckedModel side, Claim claim) {
         if (new Move(side, source, target).cannotMake(false, leads.trigger())) {
             return true;
         }
-        Set<String> there =
-                side.nets().get(target).places().stream().map(Place::name).collect(Collectors.toSet());
+        Wiring wiring = side.influences().wiring(source);
         return leads.trigger() instanceof StateFormula.Marking(var triggers)
-                && triggers.get(source)
-                        .places()
-                        .noneMatch(place -> there.contains(
-                                side.nets().get(source).places().get(place).name()));
+                && Streams.stream(Traverser.<String>forGraph(wiring::readBy)
+                                .breadthFirst(wiring.readBy(triggers.get(source))))
+                        .noneMatch(side.influences().wiring(target).instances()::contains);
     }
 
     /** Whether it says different things in two configurations even if no place holds a token, as an {@code in} makes it do. */

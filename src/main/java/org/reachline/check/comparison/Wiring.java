@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 
@@ -91,7 +92,11 @@ final class Wiring {
     }
 
     Set<String> readBy(Switch change) {
-        return change.guard().places().map(this::ownerOfPlace).collect(Collectors.toSet());
+        return readBy(change.guard());
+    }
+
+    Set<String> readBy(Formula formula) {
+        return formula.places().map(this::ownerOfPlace).collect(Collectors.toSet());
     }
 
     Set<String> keptBy(Switch change) {

@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Location;
@@ -66,7 +68,7 @@ public final class ModelReader {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
             }
-            return readText(files, main, questions, Set.of());
+            return readText(files, main, questions, Optional::of);
         }
         if (!questions.constants().isEmpty()) {
             throw new ModelException(main.name(), "a PNML net has no constants that could be set");
@@ -83,10 +85,15 @@ public final class ModelReader {
         return new ParsedModel(net.model(), properties, net.unread());
     }
 
-    /** Reads a text that has been read before, as if the switches of some names were not urgent. */
-    public static ParsedModel parseWithoutUrgency(Sources sources, Set<String> switches) {
+    /** Reads a text that has been read before, as if no switch out of some configurations were urgent, and some rules were allowed nowhere. */
+    public static ParsedModel parseWithoutUrgency(Sources sources, Set<String> configurations, Set<String> rules) {
         FileIndex files = new FileIndex(sources);
-        return readText(files, files.main(), sources.asked(), switches);
+        return readText(files, files.main(), sources.asked(), declaration -> switch (declaration) {
+            case Declaration.Switch change
+            when configurations.contains(change.source().text()) -> Optional.of(change.withoutUrgency());
+            case Declaration.Allow allow when rules.contains(allow.name().text()) -> Optional.empty();
+            default -> Optional.of(declaration);
+        });
     }
 
     /** Whether the files parse and declare something, but neither have nor need a configuration: they are there to be imported. */
@@ -196,17 +203,14 @@ public final class ModelReader {
         return file.read(reader);
     }
 
-    private static ParsedModel readText(FileIndex files, SourceFile main, Questions questions, Set<String> notUrgent) {
+    private static ParsedModel readText(
+            FileIndex files, SourceFile main, Questions questions, Function<Declaration, Optional<Declaration>> edit) {
         ModelBuilder builder = new ModelBuilder();
         visit(
                 files,
                 main,
                 questions.constants(),
-                declaration -> builder.add(
-                        declaration instanceof Declaration.Switch change
-                                        && notUrgent.contains(change.name().text())
-                                ? change.withoutUrgency()
-                                : declaration));
+                declaration -> edit.apply(declaration).ifPresent(builder::add));
         Model model = builder.build(main.name());
         return new ParsedModel(
                 model,

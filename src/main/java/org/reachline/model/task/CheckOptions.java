@@ -76,6 +76,20 @@ public record CheckOptions(
                 reuse, method, spread, most, failFast, checkpointMillis, timeLimitMillis, keepGraph, passedOver);
     }
 
+    /** Keeps a time limit that is shorter. */
+    public CheckOptions within(long millis) {
+        return new CheckOptions(
+                reuse,
+                method,
+                spread,
+                maxStates,
+                failFast,
+                checkpointMillis,
+                timeLimitMillis > 0 ? Math.min(timeLimitMillis, millis) : millis,
+                keepGraph,
+                passedOver);
+    }
+
     /** Returns the error of a job that has reached its time limit. */
     public String timeLimitError() {
         return "the time limit of "

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
@@ -176,18 +177,43 @@ final class HiddenBehindOldSwitchesTest {
     @Test
     void aModelThatOnlyUrgencyBoundsIsUnsure(@TempDir Path folder) {
         String old = """
-                module Belt { place motor = 1, parts  transition bring : motor[2, 2] -> motor + parts when go  input condition go }
+                module Belt { place motor = 1, parts, stock = 1000000000  transition bring : motor[2, 2] + stock -> motor + parts when go  input condition go }
                 module Lamp { output condition power = lit  place lit = 1  transition blink : lit[2, 2] -> lit }
                 configuration Full { instance belt : Belt  instance lamp : Lamp }
                 configuration Fill extends Full { connect lamp.power -> belt.go  invariant runs : belt.motor }
                 urgent switch full : Fill -> Full when belt.parts >= 3 keep all  initial Fill
+                module Door { place a = 1, b  anytime transition open : a -> b  anytime transition close : b -> a }
+                module Wall { instance a : Door  instance b : Door  instance c : Door  instance d : Door  instance e : Door }
+                configuration Large { instance lamp : Lamp  instance a : Wall  instance b : Wall  instance c : Wall  instance d : Wall }
+                switch leave : Full -> Large
                 """;
         try (RevisionGate gate = new RevisionGate(folder)) {
             assertThat(gate.compare(old, old.replace("motor[2, 2]", "motor[3, 3]"))
                             .against()
                             .weakened())
-                    .anyMatch(line -> line.startsWith("the check without urgent switches has no verdict"));
+                    .anyMatch(line -> line.startsWith("the check without urgent switches")
+                            && line.contains("more than 1048576 states"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            initial Day | urgent switch halt : Day -> Off when shift.over and press.idle  initial Day | ''
+            -> over }   | -> over  transition ring : over -> over when still  input condition still }   | ''
+            -> over }   | -> over  transition ring : over -> over when still  input condition still }   | allow no_time_lock
+            """)
+    void nothingElseMayStopTimeInTheFurtherCheck(String part, String stopper, String more, @TempDir Path folder) {
+        String wiring = stopper.contains("still") ? "  connect press.resting -> shift.still" : "";
+        String old = plant(new Trap("#day", TRAPS.getFirst().claim() + wiring, "output condition resting = idle"), 3)
+                        .replace(part, stopper)
+                + more;
+        assertHidden(folder, old, withShift(old.replace("room = 2", "room = 3"), 5));
+    }
+
+    @Test
+    void aWaitForAModeCountsIfWhatItsTriggerWatchesIsKept(@TempDir Path folder) {
+        String old = plant(new Trap("#day", EYE, ""), 3) + "property rule : eye.seen leads to in Off";
+        assertHidden(folder, old, withShift(old.replace("room = 2", "room = 3"), 5));
     }
 
     private static void assertHidden(Path folder, String old, String hiding) {
@@ -216,7 +242,7 @@ final class HiddenBehindOldSwitchesTest {
 
             assertThat(result.against().verdict(result.status())).isEqualTo(Verdict.UNSURE);
             assertThat(result.against().weakened())
-                    .contains("the check without urgent switches has no verdict: no room");
+                    .contains("the check without urgent switches, which sets its own limits, has no verdict: no room");
         }
     }
 

@@ -12,14 +12,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
-import org.reachline.platform.store.Folders;
-import org.reachline.testing.ReservedPorts;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.cluster.process.HeapWatch;
 import org.reachline.platform.concurrent.ThreadFailures;
+import org.reachline.platform.store.Folders;
+import org.reachline.testing.ReservedPorts;
 
 /**
  * Runs processes that the system refuses threads: all while there is a file {@code none}, and all but every twelfth while there is a
@@ -71,19 +71,24 @@ class ThreadShortageTest {
     }
 
     @Test
-    void aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThreadAndItsFilesAreDeleted(@TempDir Path folder) throws Exception {
+    void aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThreadAndItsFilesAreDeleted(@TempDir Path folder)
+            throws Exception {
         int port = ReservedPorts.take(2);
         Path file = folder.resolve("cluster.json");
         Path output = folder.resolve("output");
         String cluster = "--cluster=" + file;
         Path model = Files.writeString(folder.resolve("large.tnces"), LARGE_MODEL);
         CommandRun.of("cluster", "init", "-o", file, "n1=127.0.0.1:" + port).expect(0);
-        CommandRun.of("cluster", "form", cluster, "--data", folder.resolve("data")).expect(0);
+        CommandRun.of("cluster", "form", cluster, "--data", folder.resolve("data"))
+                .expect(0);
         Process node = start(folder, Main.class, "node", cluster, "--name=n1", "--port=" + port, "--no-warm-up");
         try {
             await(node, output, () -> CommandRun.of("status", cluster).exitCode() == 0);
             String job = CommandRun.of("submit", cluster, "--method=explore", "--checkpoint-every=0.1", model)
-                    .expect(0).out().strip().split("\\s", 2)[0];
+                    .expect(0)
+                    .out()
+                    .strip()
+                    .split("\\s", 2)[0];
             Path none = Files.createFile(folder.resolve("none"));
             Path checkpoints = folder.resolve("data/checkpoints");
             // The leader knows no such run, so it orders its deletion at once.

@@ -236,7 +236,7 @@ final class Drivers {
 
     private List<WorkerHost> allowedFor(ScheduledJob job, List<WorkerHost> usable) {
         List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
-        return millisToTimeLimit(job) <= 0 ? allowed : fleet.heapTrials.openToDriver(job, allowed);
+        return isOverdue(job) ? allowed : fleet.heapTrials.openToDriver(job, allowed);
     }
 
     private void drive(ScheduledJob job, JobSpec spec, WorkerHost host) {
@@ -284,7 +284,7 @@ final class Drivers {
         long nowMillis = environment.nowMillis();
         List<ScheduledJob> overdue = owners.values().stream()
                 .flatMap(owner -> owner.undriven.stream())
-                .filter(job -> millisToTimeLimit(job) <= 0)
+                .filter(this::isOverdue)
                 .toList();
         List<WorkerHost> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
         for (ScheduledJob job : overdue) {
@@ -367,6 +367,10 @@ final class Drivers {
         return notes.spentMillis(job.id(), ledger.ageMillis(job.entry.job()));
     }
 
+    boolean isOverdue(ScheduledJob job) {
+        return millisToTimeLimit(job) <= 0;
+    }
+
     private long millisToTimeLimit(ScheduledJob job) {
         long limitMillis = job.entry.job().options().timeLimitMillis();
         return limitMillis == 0 ? Long.MAX_VALUE : limitMillis - spentMillis(job);
@@ -407,7 +411,7 @@ final class Drivers {
 
     /** Only a driver can end a job with what it has found, and one at its time limit needs its seat only briefly. */
     private int overbookingFor(ScheduledJob job) {
-        if (millisToTimeLimit(job) <= 0) {
+        if (isOverdue(job)) {
             return EXPRESS_OVERBOOKING;
         }
         return job.owner.startedJobs() == 0 ? 2 : 1;

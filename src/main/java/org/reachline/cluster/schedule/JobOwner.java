@@ -16,6 +16,8 @@ final class JobOwner {
     int jobs;
     int drivenJobs;
     int parkedJobs;
+    /** When a job of its own last had one of the {@link HeapTrials}. */
+    long lastTrialMillis = Long.MIN_VALUE;
 
     JobOwner(String name) {
         this.name = name;

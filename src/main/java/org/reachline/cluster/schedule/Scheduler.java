@@ -280,8 +280,8 @@ public final class Scheduler {
     }
 
     private void clearNodesForTrials(List<WorkerHost> usable) {
-        fleet.heapTrials.reserve(usable.size(), now()).forEach((host, job) -> {
-            drivers.relieve(host, job::equals);
+        fleet.heapTrials.reserve(drivers.all(), usable.size(), now()).forEach((host, job) -> {
+            drivers.relieve(host, other -> other.equals(job) || drivers.isOverdue(other));
             host.attemptsBesides(job).forEach(attempts::yieldCores);
         });
     }

@@ -41,6 +41,8 @@ final class WorkerHost {
 
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
+    /** When one of the {@link HeapTrials} last held it. */
+    long lastTrialMillis = Long.MIN_VALUE;
     /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
 

@@ -35,9 +35,16 @@ public final class CatalogAdmin {
     private final Transport transport;
     private final List<Peer> known;
     private final OperatorCalls calls;
+    private final Duration longestBreak;
 
     /** The present members are found through the known ones. */
     public CatalogAdmin(Transport transport, List<Peer> known) {
+        this(transport, known, Resumption.LONGEST_BREAK);
+    }
+
+    /** Members that keep no notes cannot resume, so a recovery need not wait out any break of theirs. */
+    CatalogAdmin(Transport transport, List<Peer> known, Duration longestBreak) {
+        this.longestBreak = longestBreak;
         calls = new OperatorCalls(transport);
         this.transport = transport;
         this.known = List.copyOf(known);
@@ -101,7 +108,7 @@ public final class CatalogAdmin {
      * @param mayStartEmpty allows an empty catalog if no node that answers has a copy
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
-        return new RecoveryCommand(transport, known, additions).run(mayStartEmpty);
+        return new RecoveryCommand(transport, known, additions, longestBreak).run(mayStartEmpty);
     }
 
     /**

@@ -50,8 +50,10 @@ final class RecoveryCommand {
     private final List<Peer> known;
     private final List<Peer> additions;
     private final List<Peer> nodes;
+    private final Duration longestBreak;
 
-    RecoveryCommand(Transport transport, List<Peer> known, List<Peer> additions) {
+    RecoveryCommand(Transport transport, List<Peer> known, List<Peer> additions, Duration longestBreak) {
+        this.longestBreak = longestBreak;
         this.transport = transport;
         this.known = known;
         this.additions = additions;
@@ -65,7 +67,8 @@ final class RecoveryCommand {
         Stopwatch time = AwakeClock.startWatch();
         for (int look = 0;
                 look < LEAST_LOOKS
-                        || (mayResume(census, newest) && time.elapsed().compareTo(TIME_TO_RESUME) < 0);
+                        || (mayResume(census, newest) && time.elapsed().compareTo(TIME_TO_RESUME) < 0)
+ || (mayResumeUnheard(census, newest) && time.elapsed().compareTo(longestBreak) < 0);
                 look++) {
             Census latest = calls.census(nodes, newest.orElse(null), Roster::seen);
             census.answers().putAll(latest.answers());
@@ -310,6 +313,14 @@ final class RecoveryCommand {
                 || newest.filter(roster ->
                                 census.silent(roster.group().members()).isEmpty())
                         .isPresent();
+    }
+
+    /** Tells whether a recovery is possible, and would go on without enough members for a {@link Resumption}. */
+    private boolean mayResumeUnheard(Census census, Optional<Roster> newest) {
+        return !census.answers().isEmpty()
+                && census.silent(additions).isEmpty()
+                && Stream.concat(Stream.of(known), newest.map(roster -> roster.group().members()).stream())
+                        .anyMatch(members -> 2 * census.silent(members).size() >= members.size());
     }
 
     /** All nodes that answer have the operator's certificate, or no link would have opened. */

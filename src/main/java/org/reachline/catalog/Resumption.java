@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -24,8 +25,14 @@ import org.slf4j.LoggerFactory;
  * <p>The note covers the runs on this machine, but the member may have run elsewhere since. Such a run began with a
  * founding, which closes all members, or with a survey, which gives new tickets to a majority without this member. So there
  * was none if enough members to make a majority with this one still have the tickets in its note.
+ *
+ * <p>A recovery closes only the members that answer. So it first waits out the {@link #LONGEST_BREAK}: whoever resumes after
+ * it was still running, with a majority, when it began.
  */
 final class Resumption {
+    /** How long after the end of its run a member may still resume. */
+    static final Duration LONGEST_BREAK = Duration.ofSeconds(30);
+
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
     private final Seat seat;
@@ -59,7 +66,10 @@ final class Resumption {
                 && note.members()
                         .hasMajority(member ->
                                 member.name().equals(own.node().name()) || census.has(member, witnesses::contains));
-        return isBorneOut && resume(note, requireNonNull(witnesses.getFirst().roster()));
+        // A recovery that went on without them has rewritten the connection file so.
+        boolean isLeftOut = own.listing().members().stream()
+                .noneMatch(listed -> census.has(listed, node -> own.isOfSameNodeAs(node) || witnesses.stream().anyMatch(node::isOfSameNodeAs)));
+        return isBorneOut && !isLeftOut && notebook.isYoungerThan(LONGEST_BREAK) && resume(note, requireNonNull(witnesses.getFirst().roster()));
     }
 
     private boolean resume(RunNote note, Roster roster) throws IOException {

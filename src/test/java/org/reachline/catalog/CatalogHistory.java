@@ -294,7 +294,7 @@ final class CatalogHistory implements AutoCloseable {
         if (operator.isAlive() || !running.containsKey(beside)) {
             return;
         }
-        CatalogAdmin admin = new CatalogAdmin(running.get(beside).transport, fileOf(beside));
+        CatalogAdmin admin = TestGroup.promptAdmin(running.get(beside).transport, fileOf(beside));
         operator = Thread.ofPlatform().start(() -> {
             try {
                 newestFile = command.runWith(admin);

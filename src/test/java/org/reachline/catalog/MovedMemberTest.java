@@ -37,7 +37,7 @@ class MovedMemberTest {
             Transport dead = nowhere.join("bridge");
             group.start(diverting(group.network.join(moved), peer("a"), dead), listing(List.of(moved)));
             group.assertStalls();
-            new CatalogAdmin(diverting(group.network.join("operator"), peer("a"), dead), List.of(moved))
+            TestGroup.promptAdmin(diverting(group.network.join("operator"), peer("a"), dead), List.of(moved))
                     .recover(List.of(), false);
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(group.member("a").members()).containsExactly(moved);
@@ -58,7 +58,7 @@ class MovedMemberTest {
                 group.start(withoutOldAddresses.apply(group.network.join(node)), listing(file));
             }
             group.assertStalls();
-            CatalogAdmin admin = new CatalogAdmin(withoutOldAddresses.apply(group.network.join("operator")), file);
+            CatalogAdmin admin = TestGroup.promptAdmin(withoutOldAddresses.apply(group.network.join("operator")), file);
             assertThat(admin.recover(List.of(), false).members()).isEqualTo(file);
             assertThat(group.get("job")).isEqualTo("kept");
         }
@@ -108,7 +108,7 @@ class MovedMemberTest {
             Transport toOldSite = oldSite.join("bridge");
             group.start(diverting(group.network.join(moved), old, toOldSite), listing(List.of(moved)));
             await(() -> group.standing("a"));
-            new CatalogAdmin(diverting(group.network.join("operator"), old, toOldSite), List.of(moved))
+            TestGroup.promptAdmin(diverting(group.network.join("operator"), old, toOldSite), List.of(moved))
                     .recover(List.of(moved), false);
 
             Path oldDisk = group.folder("a-backup");
@@ -118,7 +118,7 @@ class MovedMemberTest {
                 awaitTrue(() -> !former.member.isMember());
                 assertThat(former.member.lead()).isEmpty();
                 assertThat(group.get("job")).isEqualTo("kept");
-                lastStep.accept(new CatalogAdmin(
+                lastStep.accept(TestGroup.promptAdmin(
                         diverting(oldSite.join("operator"), moved, group.network.join("second-bridge")), List.of(old)));
             }
         }

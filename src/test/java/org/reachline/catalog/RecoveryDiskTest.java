@@ -238,7 +238,7 @@ class RecoveryDiskTest {
                             ? CompletableFuture.completedFuture(Cbor.write(10_000L))
                             : method.invoke(link, arguments));
 
-            Recovery recovery = new CatalogAdmin(withTightDisk, group.peers()).recover(List.of(), false);
+            Recovery recovery = TestGroup.promptAdmin(withTightDisk, group.peers()).recover(List.of(), false);
 
             assertThat(recovery.unwritable()).isEqualTo(tight.equals("b") ? List.of(peer("b")) : List.of());
             assertThat(recovery.members()).map(Peer::name).containsExactly(members.split(" "));
@@ -302,7 +302,7 @@ class RecoveryDiskTest {
             group.start("x");
             group.start(holding(group.network.join("y"), heldCall, reached, released), listing(group.peers()));
             Transport link = holding(group.network.join("slow"), heldCall, reached, released);
-            CatalogAdmin slow = new CatalogAdmin(link, List.of(peer("a"), peer("x")));
+            CatalogAdmin slow = TestGroup.promptAdmin(link, List.of(peer("a"), peer("x")));
             Future<?> overtaken = threads.submit(() -> slow.recover(List.of(peer("y")), false));
             try {
                 reached.get(1, TimeUnit.MINUTES);

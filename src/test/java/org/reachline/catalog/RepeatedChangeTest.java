@@ -274,6 +274,6 @@ class RepeatedChangeTest {
     }
 
     private static CatalogAdmin admin(TestGroup group, List<Peer> known) {
-        return new CatalogAdmin(group.network.join("operator"), known);
+        return TestGroup.promptAdmin(group.network.join("operator"), known);
     }
 }

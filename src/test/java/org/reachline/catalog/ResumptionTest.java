@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.platform.transport.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
@@ -66,6 +67,43 @@ class ResumptionTest {
             Files.move(firstMachine, group.memory("b"));
 
             assertThatTheBackupWaitsForA(group);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberThatWasDeadDuringARecoveryDoesNotUndoIt(boolean hasRewrittenFile) throws Exception {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            group.put("token", "valid");
+            awaitTickets(group);
+            group.network.isolate("b");
+            group.stop("a");
+            // Either the file or the recovery's wait must be enough.
+            CatalogAdmin admin = hasRewrittenFile ? group.admin() : new CatalogAdmin(group.network.join("operator"), group.peers());
+            List<Peer> rewritten = admin.recover(List.of(), false).members();
+            group.put("token", "ended");
+            group.stop("c");
+            group.network.heal();
+
+            group.start("a", hasRewrittenFile ? rewritten : group.peers());
+
+            group.assertStalls();
+            assertThat(group.run("a")).isEmpty();
+        }
+    }
+
+    @Test
+    void theNoteOfAMemberThatHearsNobodyStaysYoung() throws IOException {
+        try (TestGroup group = TestGroup.keepingMemory(root, 1)) {
+            group.put("job", "acknowledged");
+            Notebook notebook = new Notebook(TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"));
+            notebook.load();
+            long first = notebook.last().orElseThrow().uptimeSeconds();
+
+            awaitTrue(() -> {
+                notebook.load();
+                return notebook.last().orElseThrow().uptimeSeconds() > first + 1;
+            });
         }
     }
 

@@ -25,7 +25,7 @@ class SecondCatalogTest {
         try (TestGroup group = new TestGroup(root, members)) {
             recoverOnNewNode(group);
             group.start("heir");
-            new CatalogAdmin(group.network.join("operator"), List.of(peer("new"))).replace("new", peer("heir"));
+            TestGroup.promptAdmin(group.network.join("operator"), List.of(peer("new"))).replace("new", peer("heir"));
             group.stop("new");
 
             group.start(group.names);
@@ -44,7 +44,7 @@ class SecondCatalogTest {
             group.stop("new");
             group.start("heir");
             // A recovery by someone who has never heard of the first member leaves nobody who would call on it.
-            List<Peer> successors = new CatalogAdmin(group.network.join("operator"), first)
+            List<Peer> successors = TestGroup.promptAdmin(group.network.join("operator"), first)
                     .recover(List.of(peer("heir")), true)
                     .members();
 
@@ -66,7 +66,7 @@ class SecondCatalogTest {
             List<Peer> members = group.peers();
             for (String name : group.names) {
                 group.start("new-" + name);
-                members = new CatalogAdmin(group.network.join("operator"), members).replace(name, peer("new-" + name));
+                members = TestGroup.promptAdmin(group.network.join("operator"), members).replace(name, peer("new-" + name));
             }
             awaitTrue(() -> !group.member("b").isMember() && !group.member("c").isMember());
             group.put("job", "new");
@@ -75,7 +75,7 @@ class SecondCatalogTest {
             group.assertNoLeadOn(List.of("a"));
 
             assertThat(group.member("b").isMember()).isFalse();
-            new CatalogAdmin(group.network.join("operator"), members).replace("new-b", peer("b"));
+            TestGroup.promptAdmin(group.network.join("operator"), members).replace("new-b", peer("b"));
             awaitTrue(() -> !group.member("a").isMember());
             assertThat(group.get("job")).isEqualTo("new");
         }

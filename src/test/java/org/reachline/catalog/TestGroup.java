@@ -142,7 +142,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     CatalogAdmin admin(List<Peer> known) {
-        return new CatalogAdmin(network.join("operator"), known);
+        return promptAdmin(network.join("operator"), known);
+    }
+
+    /** Its recoveries do not wait until the notes of silent members are too old. */
+    static CatalogAdmin promptAdmin(Transport transport, List<Peer> known) {
+        return new CatalogAdmin(transport, known, Duration.ZERO);
     }
 
     /** Starts nodes, makes them members, and returns all members. */

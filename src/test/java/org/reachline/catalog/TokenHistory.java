@@ -146,7 +146,7 @@ final class TokenHistory implements AutoCloseable {
     }
 
     void acceptTheLoss() throws IOException, InterruptedException {
-        var _ = new CatalogAdmin(operator, FILE).recover(List.of(), false);
+        var _ = TestGroup.promptAdmin(operator, FILE).recover(List.of(), false);
     }
 
     Set<String> admitted() {
@@ -164,7 +164,7 @@ final class TokenHistory implements AutoCloseable {
         promised.clear();
         giveDisks(lost, null);
         start(left);
-        CatalogAdmin admin = new CatalogAdmin(operator, FILE);
+        CatalogAdmin admin = TestGroup.promptAdmin(operator, FILE);
         var _ = admin.recover(List.of(), false);
         assertThat(admitted()).isEmpty();
         start(lost);

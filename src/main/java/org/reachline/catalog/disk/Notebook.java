@@ -1,5 +1,9 @@
 package org.reachline.catalog.disk;
 
+import com.google.common.collect.Range;
+import java.io.FileInputStream;
+import java.io.InputStream;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -36,6 +40,7 @@ public final class Notebook {
     private @Nullable RunNote note;
     private @Nullable RunNote stored;
     private long runs;
+    private boolean hasWarned;
 
     public Notebook(Optional<MemoryFolder> memory, String certificate, Peer member) {
         this.memory = memory.orElse(null);
@@ -62,6 +67,11 @@ public final class Notebook {
         return Optional.ofNullable(stored);
     }
 
+    /** Tells whether the note was updated less than some time ago. */
+    public synchronized boolean isYoungerThan(Duration age) throws IOException {
+        return stored != null && Range.closedOpen(0L, age.toSeconds()).contains(uptimeSeconds() - stored.uptimeSeconds());
+    }
+
     /** Notes the floor of a run that is about to start. */
     public synchronized Page begin(GroupId group, Group members, long term, Position log) throws IOException {
         long run = ++runs;
@@ -73,7 +83,7 @@ public final class Notebook {
                 last().map(RunNote::tickets).orElse(List.of()),
                 last().map(RunNote::committed)
                         .filter(write -> write.group().serial() <= group.serial())
-                        .orElse(RunNote.Write.NONE)));
+                        .orElse(RunNote.Write.NONE), 0));
         return change -> update(run, change);
     }
 
@@ -98,14 +108,28 @@ public final class Notebook {
 
     private void store(RunNote next) throws IOException {
         note = next;
+        if (memory == null) {
+            return;
+        }
         try {
-            if (memory != null && !next.equals(stored)) {
-                memory.write(name, VERSION, Cbor.write(next));
-                stored = next;
+            RunNote dated = next.at(uptimeSeconds());
+            if (!dated.equals(stored)) {
+                memory.write(name, VERSION, Cbor.write(dated));
+                stored = dated;
             }
         } catch (IOException e) {
-            LOG.debug("This member's run cannot be noted", e);
+            if (!hasWarned) {
+                hasWarned = true;
+                LOG.warn("This member cannot note its run in memory. While that lasts, its restart counts as one of its machine: {}", e.toString());
+            }
             erase();
+        }
+    }
+
+    /** Nobody sets this clock, and it runs on while the machine sleeps. */
+    private static long uptimeSeconds() throws IOException {
+        try (InputStream input = new FileInputStream("/proc/uptime")) {
+            return Long.parseLong(new String(input.readAllBytes(), UTF_8).split("\\.", 2)[0]);
         }
     }
 }

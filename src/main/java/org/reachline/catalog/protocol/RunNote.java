@@ -10,8 +10,9 @@ import java.util.stream.Stream;
  * @param log no entry beyond this was acknowledged by the member, or counted by it as the leader
  * @param tickets the latest that it has heard of from other members, from the newest
  * @param committed the last write that it knew to be committed, which may be of an earlier group
+ * @param uptimeSeconds the machine's, when the run was last known to go on
  */
-public record RunNote(GroupId group, Group members, long term, Position log, List<Long> tickets, Write committed) {
+public record RunNote(GroupId group, Group members, long term, Position log, List<Long> tickets, Write committed, long uptimeSeconds) {
     private static final int MAX_TICKETS = 32;
 
     /** A write, by its place in a group's log. */
@@ -28,7 +29,7 @@ public record RunNote(GroupId group, Group members, long term, Position log, Lis
                 Math.max(term, run.term()),
                 Comparators.max(log, told),
                 tickets,
-                isLater ? new Write(group, applied) : committed);
+                isLater ? new Write(group, applied) : committed, uptimeSeconds);
     }
 
     public RunNote withTicket(long ticket) {
@@ -38,7 +39,11 @@ public record RunNote(GroupId group, Group members, long term, Position log, Lis
         List<Long> latest = Stream.concat(Stream.of(ticket), tickets.stream())
                 .limit(MAX_TICKETS)
                 .toList();
-        return new RunNote(group, members, term, log, latest, committed);
+        return new RunNote(group, members, term, log, latest, committed, uptimeSeconds);
+    }
+
+    public RunNote at(long uptime) {
+        return new RunNote(group, members, term, log, tickets, committed, uptime);
     }
 
     /**

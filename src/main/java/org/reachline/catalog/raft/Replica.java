@@ -293,6 +293,7 @@ public final class Replica implements AutoCloseable {
 
     /** Is to be called about ten times a second. */
     public void maintain() throws IOException {
+        note(UnaryOperator.identity()); // Dates the note, also while no other member is heard.
         if (machine.isSnapshotDue(tuning.snapshotAfterBytes())) {
             client.requestSnapshot();
         }

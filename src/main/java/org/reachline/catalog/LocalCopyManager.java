@@ -79,7 +79,7 @@ final class LocalCopyManager {
                                 .anyMatch(held -> stored.owns(held.label().roster())))
                 .ifPresent(seat::restore);
         shelves.current().forEach(held -> seat.restore(held.label().roster()));
-        if (folder.marks().nameAny()) {
+        if (!folder.marks().wereCleared()) {
             notebook.load();
         } else if (hasCurrent()) {
             // Whoever puts a backup into an emptied data folder has accepted the loss.
@@ -208,8 +208,11 @@ final class LocalCopyManager {
     }
 
     /** Stands for the writes that this member has noted, if its disk has gone back. They count like those of a damaged copy. */
-    private Optional<Holding> lostCopy(List<Holding> found) {
+    private Optional<Holding> lostCopy(List<Holding> found) throws IOException {
+        // An earlier release that has served after the noted run was gone back to on purpose, and erases no note.
+        boolean isUpgrade = folder.marks().hasNoRegister();
         Optional<Holding> lost = notebook.last()
+                .filter(note -> !isUpgrade || found.stream().allMatch(held -> held.copy().changedAtMillis() <= note.committed().latestMillis()))
                 .map(note -> CopySummary.unusable(
                         note.committed().group(), note.committed().position()))
                 .filter(noted -> holdsCopy()
@@ -261,10 +264,11 @@ final class LocalCopyManager {
         return copy;
     }
 
-    /** Gives a founder an empty catalog to start from. */
+    /** Gives a founder an empty catalog to start from. The operator has given up all writes, so also the noted ones. */
     synchronized void addEmpty(Roster roster) throws IOException {
         checkState(!seat.isAdmitted(), "this member runs");
         var _ = create(new CopyLabel(GroupId.NONE, roster), Seed::writeEmpty);
+        notebook.erase();
     }
 
     /** Makes a new current copy, and sets any other aside. */

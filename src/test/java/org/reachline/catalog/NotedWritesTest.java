@@ -1,5 +1,9 @@
 package org.reachline.catalog;
 
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.RunNote;
+import org.reachline.catalog.disk.Notebook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -68,6 +72,46 @@ class NotedWritesTest {
         group.start("a");
 
         group.assertStalls();
+    }
+
+    @Test
+    void aDamagedRegisterIsNoSignOfARestore() throws IOException {
+        Files.write(new CatalogFolder(group.folder("a")).marks().register(), new byte[0]);
+
+        group.start("a");
+
+        group.assertStalls();
+    }
+
+    @Test
+    void aSecondUpgradeGoesOnFromWhatTheEarlierReleaseHasWrittenSince() throws IOException {
+        // That release knows neither the note nor the register, and founds no later group.
+        Notebook notebook = new Notebook(TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"));
+        notebook.load();
+        RunNote first = notebook.last().orElseThrow();
+        notebook.erase();
+        group.start("a");
+        group.put("job", "after going back");
+        group.stop("a");
+        Files.delete(new CatalogFolder(group.folder("a")).marks().register());
+        GroupId later = new GroupId(System.currentTimeMillis(), 1);
+        RunNote.Write write = new RunNote.Write(later, first.committed().position(), first.committed().latestMillis());
+        notebook.begin(later, first.members(), first.term(), first.log())
+                .update(_ -> new RunNote(later, first.members(), first.term(), first.log(), List.of(), write, 0));
+
+        group.start("a");
+
+        assertThat(group.get("job")).isEqualTo("after going back");
+    }
+
+    @Test
+    void theOperatorCanStartEmptyAtTheFirstTry() throws Exception {
+        group.wipe("a");
+        group.start("a");
+
+        group.admin().recover(List.of(), true);
+
+        assertThat(group.get("job")).isEqualTo("absent");
     }
 
     @Test

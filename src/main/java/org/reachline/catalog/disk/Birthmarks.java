@@ -1,5 +1,6 @@
 package org.reachline.catalog.disk;
 
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -44,9 +45,14 @@ public record Birthmarks(Path register) {
         return !marks.isEmpty() || (own.contains(UNMARKED) && !wasCopiedWithItsDate(copy.labelFile()));
     }
 
-    /** Tells whether a member may have run in this data folder. That is not so of one that was emptied for a restore. */
-    public boolean nameAny() throws IOException {
-        return !read().isEmpty();
+    /** Tells whether the register was cleared, as in a data folder that was emptied for a restore. A damaged one was not. */
+    public boolean wereCleared() throws IOException {
+        return readIfIntact().filter(Set::isEmpty).isPresent();
+    }
+
+    /** That is so of a data folder which only earlier releases have used. */
+    public boolean hasNoRegister() throws IOException {
+        return !Folders.exists(register);
     }
 
     /** Marks a seed. The copy that it was made from still counts, since the founding may break. */
@@ -61,14 +67,14 @@ public record Birthmarks(Path register) {
 
     /** Disowns every copy so far. */
     public void clear() throws IOException {
-        if (nameAny()) {
+        if (!wereCleared()) {
             write(Set.of());
         }
     }
 
     /** Disowns the copies of earlier releases, unless this one has used the data folder already. */
     public void ruleOutUpgrade() throws IOException {
-        if (!Folders.exists(register)) {
+        if (hasNoRegister()) {
             clear();
         }
     }
@@ -89,11 +95,14 @@ public record Birthmarks(Path register) {
     }
 
     private Set<String> read() throws IOException {
+        return readIfIntact().orElse(Set.of());
+    }
+
+    private Optional<Set<String>> readIfIntact() throws IOException {
         return Folders.exists(register)
                 ? DoubledFile.read(register, VERSION)
                         .map(body -> Cbor.read(body, Own.class).marks())
-                        .orElse(Set.of())
-                : Set.of(UNMARKED);
+                : Optional.of(Set.of(UNMARKED));
     }
 
     /** A backup of hard links keeps both the marks and the register that is replaced here, so that one is emptied. */

@@ -29,7 +29,7 @@ public final class Table {
     private final ValueFiles files;
     private final NavigableMap<String, Value> entries = new TreeMap<>();
     private Position position;
-    private long changedAtMillis;
+    private volatile long changedAtMillis;
     private long heapBytes;
     private long freedBytes;
 
@@ -80,7 +80,7 @@ public final class Table {
     }
 
     /** Returns when the last change was made, by its leader's clock, or 0 if there was none. */
-    public synchronized long changedAtMillis() {
+    public long changedAtMillis() {
         return changedAtMillis;
     }
 

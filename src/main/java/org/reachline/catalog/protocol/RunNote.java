@@ -15,12 +15,16 @@ import java.util.stream.Stream;
 public record RunNote(GroupId group, Group members, long term, Position log, List<Long> tickets, Write committed, long uptimeSeconds) {
     private static final int MAX_TICKETS = 32;
 
-    /** A write, by its place in a group's log. */
-    public record Write(GroupId group, Position position) {
-        public static final Write NONE = new Write(GroupId.NONE, Position.NONE);
+    /**
+     * A write, by its place in a group's log.
+     *
+     * @param latestMillis the latest date, by the leaders' clocks, of this write and those that were noted before it
+     */
+    public record Write(GroupId group, Position position, long latestMillis) {
+        public static final Write NONE = new Write(GroupId.NONE, Position.NONE, 0);
     }
 
-    public RunNote raisedTo(RunStanding run, Position told, Position applied) {
+    public RunNote raisedTo(RunStanding run, Position told, Position applied, long changedAtMillis) {
         boolean isLater = applied.index() > Position.SEED_INDEX
                 && (!committed.group.equals(group) || applied.compareTo(committed.position) > 0);
         return new RunNote(
@@ -29,7 +33,7 @@ public record RunNote(GroupId group, Group members, long term, Position log, Lis
                 Math.max(term, run.term()),
                 Comparators.max(log, told),
                 tickets,
-                isLater ? new Write(group, applied) : committed, uptimeSeconds);
+                isLater ? new Write(group, applied, Math.max(committed.latestMillis, changedAtMillis)) : committed, uptimeSeconds);
     }
 
     public RunNote withTicket(long ticket) {

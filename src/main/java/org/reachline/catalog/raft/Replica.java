@@ -366,7 +366,7 @@ public final class Replica implements AutoCloseable {
 
     /** In this order, a note that is read once the guard is closed holds all that the run has let out. */
     private void noteWord(Position told) throws IOException {
-        note(note -> note.raisedTo(glance(), told, machine.watermark().position()));
+        note(note -> note.raisedTo(glance(), told, machine.watermark().position(), changedAtMillis()));
         requireRunning();
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.disk.Birthmarks;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -79,10 +80,11 @@ final class LocalCopyManager {
                                 .anyMatch(held -> stored.owns(held.label().roster())))
                 .ifPresent(seat::restore);
         shelves.current().forEach(held -> seat.restore(held.label().roster()));
-        if (!folder.marks().wereCleared()) {
+        Birthmarks marks = folder.marks();
+        if (!marks.wereCleared() || (hasCurrent() && notebook.hasChangedSince(marks.changedAtMillis()))) {
             notebook.load();
         } else if (hasCurrent()) {
-            // Whoever puts a backup into an emptied data folder has accepted the loss.
+            // Whoever puts a backup into an emptied data folder has accepted the loss of all runs until then.
             notebook.erase();
         }
     }

@@ -84,6 +84,18 @@ class NotedWritesTest {
     }
 
     @Test
+    void norIsADataFolderThatWasFilledBeforeTheLastRun() throws IOException {
+        Birthmarks marks = new CatalogFolder(group.folder("a")).marks();
+        Files.delete(marks.register());
+        Files.setLastModifiedTime(root, Files.getLastModifiedTime(group.folder("a-backup")));
+        marks.ruleOutUpgrade();
+
+        group.start("a");
+
+        group.assertStalls();
+    }
+
+    @Test
     void aSecondUpgradeGoesOnFromWhatTheEarlierReleaseHasWrittenSince() throws IOException {
         // That release knows neither the note nor the register, and founds no later group.
         Notebook notebook = new Notebook(TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"));

@@ -1,5 +1,6 @@
 package org.reachline.catalog.disk;
 
+import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
@@ -50,6 +51,11 @@ public record Birthmarks(Path register) {
         return readIfIntact().filter(Set::isEmpty).isPresent();
     }
 
+    /** Returns when the register last changed. A data folder's first one has the date at which that was filled. */
+    public long changedAtMillis() throws IOException {
+        return Files.getLastModifiedTime(register).toMillis();
+    }
+
     /** That is so of a data folder which only earlier releases have used. */
     public boolean hasNoRegister() throws IOException {
         return !Folders.exists(register);
@@ -75,7 +81,9 @@ public record Birthmarks(Path register) {
     /** Disowns the copies of earlier releases, unless this one has used the data folder already. */
     public void ruleOutUpgrade() throws IOException {
         if (hasNoRegister()) {
+            FileTime filled = Files.getLastModifiedTime(register.resolveSibling("."));
             clear();
+            Files.setLastModifiedTime(register, filled);
         }
     }
 

@@ -73,6 +73,11 @@ public record MemoryFolder(Path folder) {
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 
+    /** Returns 0 for a file that is absent. */
+    long changedAtMillis(String name) {
+        return folder.resolve(name).toFile().lastModified();
+    }
+
     void delete(String name) throws IOException {
         Files.deleteIfExists(folder.resolve(name));
     }

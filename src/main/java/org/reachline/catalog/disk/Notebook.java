@@ -67,6 +67,11 @@ public final class Notebook {
         return Optional.ofNullable(stored);
     }
 
+    /** Tells whether a note was stored after a date of this machine's clock. It need not be loaded. */
+    public synchronized boolean hasChangedSince(long millis) {
+        return memory != null && memory.changedAtMillis(name) > millis;
+    }
+
     /** Tells whether the note was updated less than some time ago. */
     public synchronized boolean isYoungerThan(Duration age) throws IOException {
         return stored != null && Range.closedOpen(0L, age.toSeconds()).contains(uptimeSeconds() - stored.uptimeSeconds());

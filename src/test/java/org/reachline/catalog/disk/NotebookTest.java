@@ -1,5 +1,7 @@
 package org.reachline.catalog.disk;
 
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -37,12 +39,15 @@ class NotebookTest {
     }
 
     @Test
-    void aNoteThatCannotBeWrittenIsAbsentUntilItCan() throws IOException {
+    @StdIo
+    void aNoteThatCannotBeWrittenIsAbsentUntilItCan(StdErr log) throws IOException {
         Notebook.Page page = begin(open("own"));
         Path obstacle = Files.createDirectory(Path.of(Folders.list(folder()).getFirst() + ".new"));
 
         page.update(note -> note.withTicket(7));
         assertThat(storedTickets("own")).isEmpty();
+        page.update(note -> note);
+        assertThat(log.capturedString()).containsOnlyOnce("cannot note its run");
 
         Files.delete(obstacle);
         page.update(note -> note);

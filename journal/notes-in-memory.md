@@ -17,7 +17,7 @@ A leader notes only what it has synced, which is all that Ratis counts of it. It
 Even a stale note shows that a write was once committed. If the member's copies all lack it, the founder is told of an unusable copy that had it. The rule for damaged copies does the rest:
 another member's copy must hold the write, or the operator must accept the loss with `catalog recover`, which also ends all tokens. That holds for any number of members.
 
-The manual's restore empties `DATA`, and so its register of marks. A copy beside an empty register was put there on purpose, and the note is erased. So that procedure is unchanged.
+The manual's restore empties `DATA`, and so its register of marks. A copy that was put beside an empty register after the noted run was put there on purpose, and the note is erased. So that procedure is unchanged.
 
 ## As an upper bound
 
@@ -30,6 +30,8 @@ Majorities of different lists need not meet, so a witness must have the note's m
 
 The disk must also be intact and not behind the note. This way is taken only while a member is silent and too few run for an election, so nothing changes where the catalog did not stall.
 
+A recovery closes only the members that answer, which this argument [first missed](bugs/breaknote-resumption-undoes-recovery.md). So the note must be under 30 s old, and a recovery first waits that long.
+
 | Option | Judgement |
 |---|---|
 | The note alone | Loses that write. `ResumptionTest.norDoesAnOlderDiskWithItsNoteAfterARunOnAnotherMachine` fails without the tickets. |
@@ -40,6 +42,9 @@ The disk must also be intact and not behind the note. This way is taken only whi
 ## What is left
 
 - After a restart of the machine, or of a container with its own `/dev/shm`, all is as before. The old arguments hold there.
+- A member that is down for 30 s or more does not resume.
+- A follower learns of a commit with the leader's next call, so its note may lack the last batch. That matters only if the leader's note is gone, and all older disks lack just that batch. The log's end is no substitute, since it may never have been committed. By reading only.
+- While the machine's shared memory is full there may be no note. The log warns once (`NotebookTest`).
 - If both survivors of three are down at once, neither has a witness.
 - Followers hear each other's tickets every 2 s. One that stops sooner after a new ticket has only the leader as its witness.
 - An older disk is not noticed if it is from before the member's first start, or comes with another secret, name or address.

@@ -1,6 +1,6 @@
 # With one of three dead, a restart of another stalls the catalog
 
-Case `operator-K12-one-dead-one-restart`, found by a tester that is a model. **Fixed for a restart of the process, and open for one of the machine.**
+Case `operator-K12-one-dead-one-restart`, found by a tester that is a model. **Fixed for a restart of the process [within 30 s](breaknote-resumption-undoes-recovery.md), and open for a longer break or a restart of the machine.**
 
 **How it shows.** One member is killed, and another restarts on its own whole disk. Nothing is served until the operator recovers.
 

@@ -79,7 +79,7 @@ final class CatalogCommand {
             name = "recover",
             description = {
                 "Restart a catalog that has no leader because members are gone for good, from the copies that are left.",
-                "What only the missing members held is merged if they return. Start and reconnect every member that you can first: a majority that is only cut off would serve on beside it. If most members are silent, it first waits 30 seconds for them. It also joins two catalogs that serve side by side."
+                "What only the missing members held is merged if they return. Start and reconnect every member that you can first: a majority that is only cut off would serve on beside it. If half of the members or more are silent, it first waits 30 seconds for them. It also joins two catalogs that serve side by side."
             })
     void recover(
             @Mixin ConnectionOption connection,

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.disk.Birthmarks;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Birthmarks;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
@@ -214,7 +214,10 @@ final class LocalCopyManager {
         // An earlier release that has served after the noted run was gone back to on purpose, and erases no note.
         boolean isUpgrade = folder.marks().hasNoRegister();
         Optional<Holding> lost = notebook.last()
-                .filter(note -> !isUpgrade || found.stream().allMatch(held -> held.copy().changedAtMillis() <= note.committed().latestMillis()))
+                .filter(note -> !isUpgrade
+                        || found.stream()
+                                .allMatch(held -> held.copy().changedAtMillis()
+                                        <= note.committed().latestMillis()))
                 .map(note -> CopySummary.unusable(
                         note.committed().group(), note.committed().position()))
                 .filter(noted -> holdsCopy()

@@ -68,7 +68,7 @@ final class RecoveryCommand {
         for (int look = 0;
                 look < LEAST_LOOKS
                         || (mayResume(census, newest) && time.elapsed().compareTo(TIME_TO_RESUME) < 0)
- || (mayResumeUnheard(census, newest) && time.elapsed().compareTo(longestBreak) < 0);
+                        || (mayResumeUnheard(census, newest) && time.elapsed().compareTo(longestBreak) < 0);
                 look++) {
             Census latest = calls.census(nodes, newest.orElse(null), Roster::seen);
             census.answers().putAll(latest.answers());
@@ -319,7 +319,9 @@ final class RecoveryCommand {
     private boolean mayResumeUnheard(Census census, Optional<Roster> newest) {
         return !census.answers().isEmpty()
                 && census.silent(additions).isEmpty()
-                && Stream.concat(Stream.of(known), newest.map(roster -> roster.group().members()).stream())
+                && Stream.concat(
+                                Stream.of(known),
+                                newest.map(roster -> roster.group().members()).stream())
                         .anyMatch(members -> 2 * census.silent(members).size() >= members.size());
     }
 

@@ -1,9 +1,9 @@
 package org.reachline.catalog;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.catalog.disk.CopyLabel;
@@ -68,8 +68,13 @@ final class Resumption {
                                 member.name().equals(own.node().name()) || census.has(member, witnesses::contains));
         // A recovery that went on without them has rewritten the connection file so.
         boolean isLeftOut = own.listing().members().stream()
-                .noneMatch(listed -> census.has(listed, node -> own.isOfSameNodeAs(node) || witnesses.stream().anyMatch(node::isOfSameNodeAs)));
-        return isBorneOut && !isLeftOut && notebook.isYoungerThan(LONGEST_BREAK) && resume(note, requireNonNull(witnesses.getFirst().roster()));
+                .noneMatch(listed -> census.has(
+                        listed,
+                        node -> own.isOfSameNodeAs(node) || witnesses.stream().anyMatch(node::isOfSameNodeAs)));
+        return isBorneOut
+                && !isLeftOut
+                && notebook.isYoungerThan(LONGEST_BREAK)
+                && resume(note, requireNonNull(witnesses.getFirst().roster()));
     }
 
     private boolean resume(RunNote note, Roster roster) throws IOException {

@@ -1,9 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.testing.MemoryNetwork;
-import org.reachline.catalog.protocol.GroupId;
-import org.reachline.catalog.protocol.RunNote;
-import org.reachline.catalog.disk.Notebook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,6 +12,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.disk.Birthmarks;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Notebook;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.RunNote;
+import org.reachline.testing.MemoryNetwork;
 
 /** The only member's disk goes back, on a machine that stays up. */
 class NotedWritesTest {
@@ -107,7 +107,8 @@ class NotedWritesTest {
         group.stop("a");
         Files.delete(new CatalogFolder(group.folder("a")).marks().register());
         GroupId later = new GroupId(System.currentTimeMillis(), 1);
-        RunNote.Write write = new RunNote.Write(later, first.committed().position(), first.committed().latestMillis());
+        RunNote.Write write = new RunNote.Write(
+                later, first.committed().position(), first.committed().latestMillis());
         notebook.begin(later, first.members(), first.term(), first.log())
                 .update(_ -> new RunNote(later, first.members(), first.term(), first.log(), List.of(), write, 0));
 

@@ -238,7 +238,8 @@ class RecoveryDiskTest {
                             ? CompletableFuture.completedFuture(Cbor.write(10_000L))
                             : method.invoke(link, arguments));
 
-            Recovery recovery = TestGroup.promptAdmin(withTightDisk, group.peers()).recover(List.of(), false);
+            Recovery recovery =
+                    TestGroup.promptAdmin(withTightDisk, group.peers()).recover(List.of(), false);
 
             assertThat(recovery.unwritable()).isEqualTo(tight.equals("b") ? List.of(peer("b")) : List.of());
             assertThat(recovery.members()).map(Peer::name).containsExactly(members.split(" "));

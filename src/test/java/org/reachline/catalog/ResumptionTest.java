@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.platform.transport.Peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Notebook;
 import org.reachline.platform.store.Folders;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 
 /** Members' processes restart, on machines that stay up, while the group has no member to spare. */
@@ -79,7 +79,8 @@ class ResumptionTest {
             group.network.isolate("b");
             group.stop("a");
             // Either the file or the recovery's wait must be enough.
-            CatalogAdmin admin = hasRewrittenFile ? group.admin() : new CatalogAdmin(group.network.join("operator"), group.peers());
+            CatalogAdmin admin =
+                    hasRewrittenFile ? group.admin() : new CatalogAdmin(group.network.join("operator"), group.peers());
             List<Peer> rewritten = admin.recover(List.of(), false).members();
             group.put("token", "ended");
             group.stop("c");

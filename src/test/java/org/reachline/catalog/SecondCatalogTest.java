@@ -25,7 +25,8 @@ class SecondCatalogTest {
         try (TestGroup group = new TestGroup(root, members)) {
             recoverOnNewNode(group);
             group.start("heir");
-            TestGroup.promptAdmin(group.network.join("operator"), List.of(peer("new"))).replace("new", peer("heir"));
+            TestGroup.promptAdmin(group.network.join("operator"), List.of(peer("new")))
+                    .replace("new", peer("heir"));
             group.stop("new");
 
             group.start(group.names);
@@ -66,7 +67,8 @@ class SecondCatalogTest {
             List<Peer> members = group.peers();
             for (String name : group.names) {
                 group.start("new-" + name);
-                members = TestGroup.promptAdmin(group.network.join("operator"), members).replace(name, peer("new-" + name));
+                members = TestGroup.promptAdmin(group.network.join("operator"), members)
+                        .replace(name, peer("new-" + name));
             }
             awaitTrue(() -> !group.member("b").isMember() && !group.member("c").isMember());
             group.put("job", "new");

@@ -1,13 +1,13 @@
 package org.reachline.catalog.disk;
 
-import com.google.common.collect.Range;
-import java.io.FileInputStream;
-import java.io.InputStream;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -74,7 +74,8 @@ public final class Notebook {
 
     /** Tells whether the note was updated less than some time ago. */
     public synchronized boolean isYoungerThan(Duration age) throws IOException {
-        return stored != null && Range.closedOpen(0L, age.toSeconds()).contains(uptimeSeconds() - stored.uptimeSeconds());
+        return stored != null
+                && Range.closedOpen(0L, age.toSeconds()).contains(uptimeSeconds() - stored.uptimeSeconds());
     }
 
     /** Notes the floor of a run that is about to start. */
@@ -88,7 +89,8 @@ public final class Notebook {
                 last().map(RunNote::tickets).orElse(List.of()),
                 last().map(RunNote::committed)
                         .filter(write -> write.group().serial() <= group.serial())
-                        .orElse(RunNote.Write.NONE), 0));
+                        .orElse(RunNote.Write.NONE),
+                0));
         return change -> update(run, change);
     }
 
@@ -125,7 +127,9 @@ public final class Notebook {
         } catch (IOException e) {
             if (!hasWarned) {
                 hasWarned = true;
-                LOG.warn("This member cannot note its run in memory. While that lasts, its restart counts as one of its machine: {}", e.toString());
+                LOG.warn(
+                        "This member cannot note its run in memory. While that lasts, its restart counts as one of its machine: {}",
+                        e.toString());
             }
             erase();
         }

@@ -12,7 +12,14 @@ import java.util.stream.Stream;
  * @param committed the last write that it knew to be committed, which may be of an earlier group
  * @param uptimeSeconds the machine's, when the run was last known to go on
  */
-public record RunNote(GroupId group, Group members, long term, Position log, List<Long> tickets, Write committed, long uptimeSeconds) {
+public record RunNote(
+        GroupId group,
+        Group members,
+        long term,
+        Position log,
+        List<Long> tickets,
+        Write committed,
+        long uptimeSeconds) {
     private static final int MAX_TICKETS = 32;
 
     /**
@@ -33,7 +40,8 @@ public record RunNote(GroupId group, Group members, long term, Position log, Lis
                 Math.max(term, run.term()),
                 Comparators.max(log, told),
                 tickets,
-                isLater ? new Write(group, applied, Math.max(committed.latestMillis, changedAtMillis)) : committed, uptimeSeconds);
+                isLater ? new Write(group, applied, Math.max(committed.latestMillis, changedAtMillis)) : committed,
+                uptimeSeconds);
     }
 
     public RunNote withTicket(long ticket) {

@@ -8,4 +8,4 @@ Case `ops3-connection-text-printed-in-error`, found by a tester that is a model.
   A command line that holds a token or a connection file's text, by their form, is refused before it is parsed.
 - **Test:** `MisplacedCredentialsTest`, seen to fail before.
 - **Cost:** A mistyped connection file without a folder or that ending is not named in the error.
-- **Left:** A bare secret in another argument is still quoted. It is 64 hexadecimal digits, as a job's key may well be.
+- **Later:** [Errors themselves hide credentials](breakcat3-connection-text-still-printed.md).

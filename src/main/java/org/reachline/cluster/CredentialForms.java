@@ -4,14 +4,30 @@ import java.util.regex.Pattern;
 
 /** Knows any token and any connection file, even a part of one, by their form. */
 public final class CredentialForms {
-    private static final Pattern SECRET = Pattern.compile("secret\"\\s*+:\\s*+\"?\\p{XDigit}{64}");
-    private static final Pattern KEY = Pattern.compile("privateKey\"\\s*+:\\s*+\"?M[\\w+/\\\\]{60}");
+    /** A token ends in the same form. */
+    private static final String SECRET = "\\p{XDigit}{64,}+";
+
+    /** Base64 of PKCS #8, which has the version 0 behind a length of one to three bytes. */
+    private static final String KEY = "M[\\w+/]{2,4}(?:CAQAw|AgEAM|[\\w+/]IBADA)[\\w+/\\\\]{40,}+";
+
+    /** A shell may have dropped the quotes, or a template may have escaped them. */
+    private static final String COLON = "[\\\\\"]*+\\s*+:\\s*+[\\\\\"]*+";
+
+    private static final Pattern NAMED_SECRET = Pattern.compile("secret" + COLON + SECRET);
+    private static final Pattern NAMED_KEY = Pattern.compile("privateKey" + COLON + "M[\\w+/\\\\]{60}");
+    private static final Pattern BARE = Pattern.compile(KEY + "|" + SECRET);
 
     private CredentialForms() {}
 
+    /** Tells whether a text holds what can only be a credential. */
     public static boolean occurIn(String text) {
         return Token.occursIn(text)
-                || (text.contains("secret\"") && SECRET.matcher(text).find())
-                || (text.contains("privateKey\"") && KEY.matcher(text).find());
+                || (text.contains("secret") && NAMED_SECRET.matcher(text).find())
+                || (text.contains("privateKey") && NAMED_KEY.matcher(text).find());
+    }
+
+    /** Hides all that may be a secret, a token or a key, whatever surrounds it. */
+    public static String hiddenIn(String message) {
+        return BARE.matcher(message).replaceAll("[hidden]");
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -14,9 +16,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** Credentials are given where a path or a name belongs. */
 @Timeout(300)
@@ -66,6 +70,39 @@ class MisplacedCredentialsTest {
                 CommandRun.of("replay", text, token))) {
             assertThat(refusal(run)).contains("an argument holds");
         }
+    }
+
+    @Test
+    void noErrorShowsACredentialWhateverSurroundsIt() {
+        for (String value : List.of(text, text.replace("\"", ""), text.replace("\"", "\\\""), secret, key, token)) {
+            for (String given : List.of(value, "./" + value, "https://x:" + value + "@host/cluster.json")) {
+                refusal(CommandRun.of("status", "--cluster", given));
+                refusal(CommandRun.of("check", "--threads", given));
+                StringWriter err = new StringWriter();
+                var _ = CommandFailures.report(new IllegalStateException(given), new PrintWriter(err));
+                assertThat(err + CommandFailures.describe(new IOException(given)))
+                        .doesNotContain(secret, key, token);
+            }
+        }
+    }
+
+    @Test
+    void aTextWithoutItsQuotesIsNotTakenForModels() {
+        for (String quote : List.of("", "\\\"")) {
+            assertThat(refusal(CommandRun.of("check", "--data", folder, text.replace("\"", quote))))
+                    .contains("an argument holds");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a result names its model as given, and a digest has a secret's form",
+            failsWith = "the result's name")
+    void aBareSecretInPlaceOfAModelIsNotQuoted() {
+        CommandRun run =
+                CommandRun.of("check", "--data", folder.resolve("data"), secret).expect(2);
+
+        assertThat(run.out() + run.err()).as("the result's name").doesNotContain(secret);
     }
 
     @Test

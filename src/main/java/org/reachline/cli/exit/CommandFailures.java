@@ -1,5 +1,6 @@
 package org.reachline.cli.exit;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Printable;
+import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.LostJobException;
 import org.reachline.cluster.RefusedException;
@@ -21,7 +23,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** Turns what a command threw into one line for the user and an exit code. Only a bug prints a stack trace. */
+/** Turns what a command threw into one line for the user and an exit code. Only a bug prints a stack trace. Neither shows a credential. */
 public final class CommandFailures {
     private CommandFailures() {}
 
@@ -34,7 +36,7 @@ public final class CommandFailures {
 
     public static int report(Throwable thrown, PrintWriter err) {
         Throwable failure = unwrap(thrown);
-        say(err, cause(failure, () -> failure.printStackTrace(err)));
+        say(err, cause(failure, () -> err.print(CredentialForms.hiddenIn(Throwables.getStackTraceAsString(failure)))));
         return switch (failure) {
             case IllegalArgumentException _,
                     ModelException _,
@@ -62,8 +64,10 @@ public final class CommandFailures {
     /** Returns the cause for the user, and logs it if it is a bug. */
     public static String describe(Throwable thrown) {
         Throwable failure = unwrap(thrown);
-        return cause(
+        String cause = cause(
                 failure, () -> LoggerFactory.getLogger(CommandFailures.class).error("A check failed", failure));
+        // A model's mistake is its result, and names a file that tools open.
+        return failure instanceof ModelException ? cause : CredentialForms.hiddenIn(cause);
     }
 
     private static String cause(Throwable failure, Runnable ifBug) {
@@ -87,7 +91,7 @@ public final class CommandFailures {
     }
 
     static void say(PrintWriter err, String message) {
-        err.println("reachline: " + Printable.lines(message));
+        err.println("reachline: " + Printable.lines(CredentialForms.hiddenIn(message)));
     }
 
     /** Returns the exception that a future or a stream has wrapped. */

@@ -33,7 +33,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
     /** The same for a former member, whose machine may be gone for good. */
     private static final Duration FORMER_PATIENCE = Duration.ofSeconds(1);
 
-    /** The same after a mere change of leader. The last one has merged, and is likely to be the silent node. */
+    /** The same after a mere change of leader. The last one is likely to be the silent node. */
     private static final Duration FAILOVER_PATIENCE = Duration.ofMillis(100);
 
     /** The same for a node that answers, but whose disk has yet to set a copy aside. That disk may hang for good. */
@@ -108,9 +108,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
                             : node -> members.stream().map(Peer::name).anyMatch(node.name()::equals)
                                     ? MEMBER_PATIENCE
                                     : FORMER_PATIENCE);
-            if (!failover) {
-                awaitFurtherCopies(leadEnded);
-            }
+            awaitFurtherCopies(leadEnded);
             collector.mergeWaiting();
             tried.complete(null);
             collector.mergeUntilLeadEnds();

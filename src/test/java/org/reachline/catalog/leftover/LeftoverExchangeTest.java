@@ -44,6 +44,7 @@ class LeftoverExchangeTest {
     private final Map<String, byte[]> catalog = new ConcurrentHashMap<>();
     private final CompletableFuture<Void> leadEnded = new CompletableFuture<>();
     private volatile BooleanSupplier isSettingAside = () -> false;
+    private volatile BooleanSupplier followsAnother = () -> false;
     private final LeftoverExchange holder = start(HOLDER, held, Set.of(LEADER));
     private final LeftoverExchange leader = start(LEADER, Map.of(), Set.of(LEADER, HOLDER));
 
@@ -63,8 +64,12 @@ class LeftoverExchangeTest {
         network.close();
     }
 
-    @Test
-    void aNewLeaderWaitsForACopyThatIsStillBeingSetAside() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewLeaderWaitsForACopyThatIsStillBeingSetAside(boolean hasFollowedAnother) throws IOException {
+        AtomicInteger looks = new AtomicInteger();
+        followsAnother = () -> looks.incrementAndGet() == 1 && hasFollowedAnother;
+        awaitTrue(() -> looks.get() > 1);
         Table late = tableOf(Map.of("key", new byte[1]));
         AtomicInteger offersLeft = new AtomicInteger(20);
         isSettingAside = () -> {
@@ -215,6 +220,7 @@ class LeftoverExchangeTest {
                 return nodes;
             }
         };
-        return LeftoverExchange.start(network.join(node), copies, () -> false);
+        return LeftoverExchange.start(
+                network.join(node), copies, () -> node.equals(LEADER) && followsAnother.getAsBoolean());
     }
 }

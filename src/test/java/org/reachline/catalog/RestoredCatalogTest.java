@@ -2,17 +2,20 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A restore cuts a history off. A disk of that history gives its contents to the one that follows, and never its log. */
 class RestoredCatalogTest {
@@ -71,10 +74,7 @@ class RestoredCatalogTest {
             group.start("a");
             group.put("job", "later");
             group.stop("a");
-            Process copying = new ProcessBuilder(
-                            "cp", "-a", backup + "/.", group.folder("a").toString())
-                    .start();
-            assertThat(copying.waitFor()).isZero();
+            copyOver(backup, group.folder("a"));
             List<Path> files = group.files("a");
 
             assertThatThrownBy(() -> group.start("a")).hasMessageContaining("files of two copies");
@@ -137,6 +137,56 @@ class RestoredCatalogTest {
             }
             assertThat(group.get("job")).isEqualTo("backed up");
         }
+    }
+
+    @Test
+    @KnownIssue(because = "only a second log shows that two copies are mixed", failsWith = "the refusal to start")
+    void noMemberStartsOnANewCatalogThatWasCopiedOverAUsedOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.stop("a");
+            Path formed = root.resolve("formed");
+            CatalogMember.form(formed, TestGroup.listing(group.peers()));
+            copyOver(formed, group.folder("a"));
+
+            assertThat(catchThrowable(() -> group.start("a")))
+                    .as("the refusal to start")
+                    .isNotNull()
+                    .hasMessageContaining("files of two copies");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only clocks could show that the restore came first",
+            failsWith = "the notes that end all tokens")
+    void aRestoreBeforeAnEmptyStartEndsNoToken() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            backUp(group);
+            group.stop("a");
+            group.wipe("a");
+            group.restore("a");
+            group.start("a");
+            Set<String> restore = Set.copyOf(
+                    HistoryGaps.of(TestGroup.await(() -> group.member("a").lead())));
+            assertThat(restore).isNotEmpty();
+            group.stop("a");
+            group.wipe("a");
+            group.start("a");
+            group.admin().recover(List.of(), true);
+
+            assertThat(HistoryGaps.notesOfMerge(
+                            TestGroup.await(() -> group.member("a").lead()), restore))
+                    .as("the notes that end all tokens")
+                    .isEmpty();
+        }
+    }
+
+    private static void copyOver(Path source, Path target) throws Exception {
+        assertThat(new ProcessBuilder("cp", "-a", source + "/.", target.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private static void backUp(TestGroup group) throws IOException {

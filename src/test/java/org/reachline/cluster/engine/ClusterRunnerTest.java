@@ -250,6 +250,18 @@ final class ClusterRunnerTest {
     @ValueSource(booleans = {true, false})
     void aGraphThatLeavesTheStoreBeforeItsJobEndsIsAskedForAgain(boolean reused, @TempDir Path folder)
             throws IOException {
+        assertAsksAgain(reused, !reused, folder);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a sound store that evicts a new graph is taken to lack the room",
+            failsWith = "the graph is kept")
+    void soIsAGraphThatTheJobComputedInASoundStore(@TempDir Path folder) throws IOException {
+        assertAsksAgain(false, false, folder);
+    }
+
+    private void assertAsksAgain(boolean reused, boolean storeFailed, Path folder) throws IOException {
         Store store = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         MemoryPool memory = new MemoryPool(1 << 28);
         Runnable compose = () -> {
@@ -271,13 +283,16 @@ final class ClusterRunnerTest {
         }
         try (Planner driver = new Planner(store, memory)) {
             ClusterRunner runner = new ClusterRunner(
-                    "job", leader, driver, Runnable::run, new GraphRetries(() -> !reused, Duration.ZERO));
+                    "job", leader, driver, Runnable::run, new GraphRetries(() -> storeFailed, Duration.ZERO));
             assertThat(runner.start(task, KEEPING).answer()).succeedsWithin(Duration.ofMinutes(1));
             assertThat(runs).hasSize(reused ? 0 : 1);
 
             Folders.deleteIfExists(folder.resolve("store"));
 
-            assertThat(keepGraph(runner)).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+            assertThat(keepGraph(runner))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .as("the graph is kept")
+                    .isEqualTo(true);
             assertThat(runs).hasSize(reused ? 1 : 2);
         }
     }

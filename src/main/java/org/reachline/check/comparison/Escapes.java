@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
@@ -32,7 +33,7 @@ final class Escapes implements Extent {
     private final Supplier<List<Escape>> escapes;
 
     /**
-     * @param opening all that decides when it opens, and what it takes along
+     * @param opening all that decides when it opens, what it takes along, and what it races with
      * @param isAskedFor tells whether the obligation is about urgency itself, and loses nothing to it
      */
     private record Escape(Switch change, Set<HashCode> opening, BooleanSupplier isAskedFor) {}
@@ -46,14 +47,17 @@ final class Escapes implements Extent {
     /** For a formula about whole paths. No other configuration can take it up halfway, so no urgent switch is harmless. */
     static Obligation fromPaths(CheckedModel side, Obligation claim) {
         int index = side.indexOf(claim.where());
+        Supplier<HashCode> causes = causesOf(side, claim);
         return claim.as(
                 Kind.PATHS,
                 new Escapes(
                         side,
                         claim.extent(),
                         () -> side.urgentFrom(index)
-                                .map(change ->
-                                        new Escape(change, side.influences().opening(change), () -> false))));
+                                .map(change -> new Escape(
+                                        change,
+                                        Sets.union(side.influences().opening(change), Set.of(causes.get())),
+                                        () -> false))));
     }
 
     /**
@@ -81,10 +85,23 @@ final class Escapes implements Extent {
                         new Watch(side, claim, goesOnIn, index -> readings.onlyAwaitsModes(home, index))::escapes));
     }
 
+    /** A fault that comes later is hidden just as one whose switch opens sooner. */
+    private static Supplier<HashCode> causesOf(CheckedModel side, Obligation claim) {
+        int home = side.indexOf(claim.where());
+        return Suppliers.memoize(() -> {
+            Set<String> read = claim.reads().stream()
+                    .map(Wiring::ownerOf)
+                    .filter(side.influences().wiring(home).instances()::contains)
+                    .collect(Collectors.toSet());
+            return side.influences().digestOf(side.influences().cone(Influences.sites(home, read)));
+        });
+    }
+
     private record Watch(CheckedModel side, Obligation claim, IntPredicate goesOnIn, IntPredicate asksForSwitchesTo) {
         Stream<Escape> escapes() {
             Traverser<Integer> onward = Traverser.<Integer>forGraph(
                     index -> waysFrom(index).map(Switch::target).toList());
+            Supplier<HashCode> causes = causesOf(side, claim);
             return waysFrom(side.indexOf(claim.where()))
                     .filter(change -> !Streams.stream(onward.breadthFirst(change.target()))
                             .allMatch(goesOnIn::test))
@@ -92,8 +109,10 @@ final class Escapes implements Extent {
                             change,
                             Sets.union(
                                     side.influences().opening(change),
-                                    Set.of(inAnyOrder(
-                                            "keeps", takenAlong(change).map(NetDigests::digest)))),
+                                    Set.of(
+                                            inAnyOrder(
+                                                    "keeps", takenAlong(change).map(NetDigests::digest)),
+                                            causes.get())),
                             () -> Streams.stream(onward.breadthFirst(change.target()))
                                     .allMatch(asksForSwitchesTo::test)));
         }

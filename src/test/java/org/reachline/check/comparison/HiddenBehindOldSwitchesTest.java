@@ -216,6 +216,12 @@ final class HiddenBehindOldSwitchesTest {
         assertHidden(folder, old, withShift(old.replace("room = 2", "room = 3"), 5));
     }
 
+    @Test
+    void aSlowerPressMayNotPutItsFaultOffUntilTheShiftIsOver(@TempDir Path folder) {
+        assertHidden(
+                folder, plant(TRAPS.getFirst(), 3), plant(TRAPS.getFirst(), 20).replace("room = 2", "room = 3"));
+    }
+
     private static void assertHidden(Path folder, String old, String hiding) {
         try (RevisionGate gate = new RevisionGate(folder)) {
             assertThat(Findings.of(gate.check(hiding))).isEmpty();

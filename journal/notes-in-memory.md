@@ -47,7 +47,7 @@ A recovery closes only the members that answer, which this argument [first misse
 - While the machine's shared memory is full there may be no note. The log warns once (`NotebookTest`).
 - If both survivors of three are down at once, neither has a witness.
 - Followers hear each other's tickets every 2 s. One that stops sooner after a new ticket has only the leader as its witness.
-- An older disk is not noticed if it is from before the member's first start, or comes with another secret, name or address.
+- An older disk is not noticed if it is from before the member's first start, or comes with another secret, name, address or path.
 - A virtual machine that is put back together with its memory brings its note back. It would bring a running member back just so, which nothing has ever guarded against.
 - An old secret still returns with an old connection file. A note could only make the node refuse that file, which the manual's restore puts back.
 

@@ -58,7 +58,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         startedWithCopy = !folder.current().isEmpty();
         requireUnmixed(folder);
         seat = new Seat(listing);
-        Notebook notebook = new Notebook(memory, listing.certificate(), transport.self());
+        Notebook notebook = new Notebook(memory, listing.certificate(), transport.self(), folder.folder());
         copies = new LocalCopyManager(transport.self(), folder, seat, notebook);
         runner = new ReplicaRunner(transport, copies, notebook, tuning);
         supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, notebook, this::lead, tuning);

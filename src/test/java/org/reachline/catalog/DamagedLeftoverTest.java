@@ -192,7 +192,7 @@ class DamagedLeftoverTest {
         Seat seat = new Seat(listing);
         seat.learn(Roster.first(new Group(listing.members())).knownBy(Set.of(listing.certificate())));
         LocalCopyManager copies = new LocalCopyManager(
-                peer("a"), new CatalogFolder(root), seat, new Notebook(Optional.empty(), "", peer("a")));
+                peer("a"), new CatalogFolder(root), seat, new Notebook(Optional.empty(), "", peer("a"), root));
         copies.load();
         return new LocalLeftovers(copies, seat, Duration.ZERO);
     }

@@ -98,7 +98,8 @@ class NotedWritesTest {
     @Test
     void aSecondUpgradeGoesOnFromWhatTheEarlierReleaseHasWrittenSince() throws IOException {
         // That release knows neither the note nor the register, and founds no later group.
-        Notebook notebook = new Notebook(TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"));
+        Notebook notebook =
+                new Notebook(TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"), group.folder("a"));
         notebook.load();
         RunNote first = notebook.last().orElseThrow();
         notebook.erase();

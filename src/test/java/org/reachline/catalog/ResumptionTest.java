@@ -97,7 +97,8 @@ class ResumptionTest {
     void theNoteOfAMemberThatHearsNobodyStaysYoung() throws IOException {
         try (TestGroup group = TestGroup.keepingMemory(root, 1)) {
             group.put("job", "acknowledged");
-            Notebook notebook = new Notebook(TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"));
+            Notebook notebook = new Notebook(
+                    TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"), root.resolve("a"));
             notebook.load();
             long first = notebook.last().orElseThrow().uptimeSeconds();
 
@@ -129,7 +130,8 @@ class ResumptionTest {
     private void awaitTickets(TestGroup group) {
         group.awaitAllCaughtUp();
         for (String name : group.runningNames()) {
-            Notebook notebook = new Notebook(TestGroup.memoryOf(root, name), "certificate", MemoryNetwork.peer(name));
+            Notebook notebook = new Notebook(
+                    TestGroup.memoryOf(root, name), "certificate", MemoryNetwork.peer(name), root.resolve(name));
             awaitTrue(() -> {
                 notebook.load();
                 return group.runningNames().stream()

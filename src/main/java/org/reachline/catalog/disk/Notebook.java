@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -42,10 +43,18 @@ public final class Notebook {
     private long runs;
     private boolean hasWarned;
 
-    public Notebook(Optional<MemoryFolder> memory, String certificate, Peer member) {
+    /** Each folder has its own note, so a backup that is tried in another does not bar the original. */
+    public Notebook(Optional<MemoryFolder> memory, String certificate, Peer member, Path folder) {
         this.memory = memory.orElse(null);
         name = Hashing.sha256()
-                .hashString(String.join("\n", certificate, member.name(), member.host() + ":" + member.port()), UTF_8)
+                .hashString(
+                        String.join(
+                                "\n",
+                                certificate,
+                                member.name(),
+                                member.host() + ":" + member.port(),
+                                folder.toString()),
+                        UTF_8)
                 .toString();
     }
 

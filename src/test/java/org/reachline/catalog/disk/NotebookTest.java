@@ -27,6 +27,15 @@ class NotebookTest {
     Path root;
 
     @Test
+    void aRunOnABackupInAnotherFolderLeavesTheNoteAlone() throws IOException {
+        begin(open("own")).update(note -> note.withTicket(7));
+
+        begin(open("own", "drill")).update(note -> note.withTicket(8));
+
+        assertThat(storedTickets("own")).contains(List.of(7L));
+    }
+
+    @Test
     void anInterruptedThreadStillLeavesItsNote() throws IOException {
         Notebook.Page page = begin(open("own"));
 
@@ -106,7 +115,11 @@ class NotebookTest {
     }
 
     private Notebook open(String certificate) {
-        return new Notebook(Optional.of(new MemoryFolder(folder())), certificate, MEMBER);
+        return open(certificate, "live");
+    }
+
+    private Notebook open(String certificate, String data) {
+        return new Notebook(Optional.of(new MemoryFolder(folder())), certificate, MEMBER, root.resolve(data));
     }
 
     private Path folder() {

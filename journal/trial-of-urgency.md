@@ -27,7 +27,7 @@ One kind of claim must fail such a check: a top-level wait for a mode, such as `
 Such a wait is exempt, unless the switch takes an instance that can influence its trigger to a mode in which the trigger is not read.
 
 The check stops at about 16 times the states of the largest mode in doubt, or a million, and after ten minutes plus 16 times the revision's time, since only urgency may bound the model. The revision is then unsure.
-A second tester found [four holes](bugs/breakgate3-holes-of-the-trial.md) in its first form.
+A second tester found [five holes](bugs/breakgate3-holes-of-the-trial.md) in its first form.
 
 **Not built.** To carry `Share.neverFired` in results needs no further check. But a bin that overflows may need no new transition, and a shorter mode would hide that.
 
@@ -44,7 +44,7 @@ Each night has 100 revisions, all against yesterday's model. Only seed 1 was loo
 | The same, with 2 invalid | 2 | 0.5.0 | 65 | 15 | 18 |
 | | | 6f0eb7c1 | 12 | 15 | 71 |
 | | | First design | 54 | 15 | 29 |
-| | | Second design | 63 | 15 | 20 |
+| | | Second design | 61 | 15 | 22 |
 | `--largest 1e4` | 1 | 0.5.0, 6f0eb7c1 and the first design | 23 | 13 | 64 |
 
 On the plant of many lines, 55 of the 64 are unsure only because they edit a line with a known finding, which most generated lines have on purpose.

@@ -128,6 +128,20 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Trying the merged catalog on real processes](trying-the-merged-catalog.md)
 - [The catalog and its guard](catalog-guard.md)
 - [Notes in the machine's memory](notes-in-memory.md)
+- [The store tells "absent" from "could not ask"](absent-or-unreachable.md)
+- [Checks of the fixes for 0.6.0](checks-of-0.6.0.md)
+- [Making defects visible](defects.md)
+- [`fair_path_exists` in each scope](fair-paths-in-each-scope.md)
+- [One graph of influences](influences.md)
+- [Later checks of the fixes for 0.6.0](later-checks-of-0.6.0.md)
+- [What a revision must still check](obligations-of-a-revision.md)
+- [One budget for each job](one-budget-for-each-job.md)
+- [An output replaces only its own kind](outputs-own-only-their-kind.md)
+- [Third checks of the fixes for 0.6.0](third-checks-of-0.6.0.md)
+- [A lack of threads, on a real node](thread-shortage-on-a-node.md)
+- [Tokens after lost writes](tokens-after-lost-writes.md)
+- [A further check without urgency](trial-of-urgency.md)
+- [Whose a copy of the catalog is](whose-copy.md)
 - [Keeping results on disk, for their whole retention](catalog-on-disk.md)
 - [Whose a copy is, and how new its members are](old-members.md)
 - [Importing the jobs of a leftover copy](importing-leftovers.md)

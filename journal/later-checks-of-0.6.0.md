@@ -39,7 +39,6 @@ Not timed: `--against`, `--keep-graph`, `submit`, the cost of a fault, and the l
 
 - A member that is paused just after it has looked at the connection, or is behind a proxy, may make a job of an upload that was given up.
 - Verdicts so far are judged again if the leader and the job's driver are lost together.
-- After a change of secret, each member keeps a `merged-*` copy that `status` does not list. `catalog add` takes a node with 20 MB free.
-- `OlderDiskWatch` logs ten lines a second while the member cannot take its report.
-- A top-level property that reads no place has no rule on urgent switches in the gate. A wider lft of a `fair` transition may open a race.
-- A suspended `cluster up` once called a healthy node not ready. `token create` leaves a file of mode 622 writable.
+- After a change of secret, each member keeps a `merged-*` copy that `status` does not list.
+
+Six further leads have since been mended. The [third checks](third-checks-of-0.6.0.md) follow.

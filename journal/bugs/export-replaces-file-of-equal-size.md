@@ -7,4 +7,4 @@ A lead without a case, from a tester that is a model.
 - **Fix:** Such a file must also begin as a Parquet file does, or with zeros, and have no footer that can be read.
 - **Test:** `ParquetExportTest.aUsersFileOfAListedTablesSizeStays`.
 - **Cost:** A table that is damaged at both ends, or just in its footer's key, is refused until you delete it.
-- **Left:** Another program's Parquet file that is itself unreadable, under the name of a listed table, cannot be told from that table. It is replaced (`anotherProgramsUnreadableFileUnderAListedNameStays`).
+- **Left:** Another program's Parquet file that is itself unreadable, under the name of a listed table, was still replaced, until [a later fix](export-replaces-unreadable-file.md).

@@ -72,7 +72,8 @@ public final class ExportFolder {
         FileEntry finish(long rows) throws IOException {
             stream.flush();
             channel.force(true);
-            return new FileEntry(path, rows, channel.size(), hashing.hash().toString());
+            return new FileEntry(
+                    path, rows, channel.size(), hashing.hash().toString(), FileEntry.headOf(draftOf(path)));
         }
 
         @Override

@@ -11,7 +11,7 @@ import java.util.List;
  */
 record ExportManifest(String format, int version, String graph, long states, long edges, List<FileEntry> files) {
     static final String FORMAT = "reachline graph";
-    static final int VERSION = 1;
+    static final int VERSION = 2;
 
     ExportManifest {
         checkArgument(

@@ -17,7 +17,7 @@ import org.reachline.states.numbered.IdRange;
 
 /** Notes that the files of a stretch of states are finished and synced, so that an export which goes on need not write them again. */
 record StretchReceipt(int version, String graph, IdRange ids, FileEntry states, FileEntry edges, FileEntry steps) {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private static final Pattern BEGINNING = Pattern.compile("\\{\"version\":\\d+,\"graph\":\"");
 

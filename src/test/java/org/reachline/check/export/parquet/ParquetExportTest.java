@@ -26,7 +26,6 @@ import org.reachline.states.numbered.IdRange;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.testing.DuckDb;
 import org.reachline.testing.KeptGraphs;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 class ParquetExportTest {
@@ -88,9 +87,6 @@ class ParquetExportTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "only its footer tells who wrote a Parquet file",
-            failsWith = "[the other program's file is still there]")
     void anotherProgramsUnreadableFileUnderAListedNameStays() throws IOException {
         Path file = folder.resolve("graph/states/0000000000000.parquet");
         String foreign = "PAR1, and the first rows of a table whose writer was interrupted";
@@ -259,6 +255,50 @@ class ParquetExportTest {
                 assertThat(file).hasBinaryContent(own);
                 Files.delete(file);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"states/0000000000000.parquet", "edges/0000000000000.parquet", "steps.parquet"})
+    void aDamagedTableIsReplacedOnlyIfAnExportWroteIt(String table) throws IOException, SQLException {
+        Path file = folder.resolve("graph").resolve(table);
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder);
+                NumberedGraph other = KeptGraphs.of(RACKS.replace("22", "1"), folder)) {
+            export(graph, 1, 9);
+            byte[] own = Files.readAllBytes(file);
+            Path copy = folder.resolve("copy.parquet");
+            DuckDb.query("copy (from '%s') to '%s' (compression zstd); select 1".formatted(file, copy));
+            byte[] cutShort = Arrays.copyOf(Files.readAllBytes(copy), 100);
+            byte[] padded = Arrays.copyOf(cutShort, own.length);
+            byte[] headless = padded.clone();
+            Arrays.fill(headless, 0, 64, (byte) 0);
+            for (byte[] foreign : List.of(cutShort, padded, headless)) {
+                Files.write(file, foreign);
+
+                assertThatThrownBy(() -> export(graph, Integer.MAX_VALUE, 9))
+                        .hasMessageContaining(table + " is no file of an export");
+
+                assertThat(file).hasBinaryContent(foreign);
+            }
+            Files.write(file, Arrays.copyOf(own, cutShort.length));
+
+            assertThat(export(other, Integer.MAX_VALUE, 32).complete()).isTrue();
+        }
+    }
+
+    @Test
+    void anExportWhoseManifestHasNoHeadsIsReplaced() throws IOException {
+        Path manifest = folder.resolve("graph/manifest.json");
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            export(graph, 1, 9);
+            String present = Files.readString(manifest);
+            Files.writeString(
+                    manifest, present.replaceAll(",\"head\":\"\\w+\"", "").replace("\"version\":2", "\"version\":1"));
+
+            export(graph, 2, 9);
+
+            assertThat(written).hasSize(2);
+            assertThat(manifest).hasContent(present);
         }
     }
 

@@ -22,13 +22,13 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
-import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.semantics.warning.Warning;
+import org.reachline.testing.Comparisons;
 import org.reachline.testing.Models;
 
 /** A comparison with an old model calls nothing fixed or fine that it has not checked. */
@@ -750,7 +750,7 @@ final class ComparisonTest {
                             .join())
                     .toList();
 
-            assertThat(RevisionComparer.add(results.getFirst(), results.getLast(), revised)
+            assertThat(Comparisons.compared(results.getFirst(), results.getLast(), revised)
                             .against()
                             .weakened())
                     .containsExactly("property few is changed");

@@ -1,6 +1,5 @@
 package org.reachline.check.comparison;
 
-import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -81,7 +80,7 @@ public final class RevisionComparer {
             Result result, Result old, Sources sources, CheckOptions options, Checker checker, Executor steps) {
         List<UrgencyTrial> trials = new ArrayList<>();
         return CompletableFuture.supplyAsync(
-                        () -> inTime(options, result, () -> add(result, old, sources, Outcome.NONE, trials::add)),
+                        () -> inTime(options, result, () -> compare(result, old, sources, Outcome.NONE, trials::add)),
                         steps)
                 .thenCompose(byText -> trials.isEmpty()
                         ? CompletableFuture.completedFuture(byText)
@@ -93,18 +92,12 @@ public final class RevisionComparer {
                                                 : inTime(
                                                         options,
                                                         result,
-                                                        () -> add(result, old, sources, tried, _ -> {})),
+                                                        () -> compare(result, old, sources, tried, _ -> {})),
                                         steps));
     }
 
-    /** Does the same without further checks, and so is unsure of what only those can tell. */
-    @VisibleForTesting
-    public static Result add(Result result, Result old, Sources sources) {
-        return add(result, old, sources, Outcome.NONE, _ -> {});
-    }
-
-    private static Result add(
-            Result result, Result old, Sources sources, Outcome tried, Consumer<UrgencyTrial> wanted) {
+    /** Reads both models anew each time, so that they take no memory while a trial runs. */
+    static Result compare(Result result, Result old, Sources sources, Outcome tried, Consumer<UrgencyTrial> wanted) {
         RevisionComparer comparer = new RevisionComparer(new CheckedModel(sources, result), old);
         RevisionComparison comparison = old.status() == Status.INVALID
                 ? comparer.withNothing()

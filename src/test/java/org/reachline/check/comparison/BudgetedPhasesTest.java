@@ -76,6 +76,6 @@ class BudgetedPhasesTest {
     }
 
     private static Result compare() {
-        return RevisionComparer.add(FAILED, FAILED, REVISION);
+        return RevisionComparer.compare(FAILED, FAILED, REVISION, UrgencyTrial.Outcome.NONE, _ -> {});
     }
 }

@@ -10,6 +10,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Undecided;
 import org.reachline.check.report.AgainstText;
 import org.reachline.model.Location;
+import org.reachline.testing.Comparisons;
 import org.reachline.testing.Models;
 
 /** The old model's check is complete, but has left a property undecided. */
@@ -37,7 +38,7 @@ final class UndecidedOldModelTest {
     private String firstLine(String revised) {
         String old = LINE.formatted(2, "");
         try (RevisionGate gate = new RevisionGate(folder)) {
-            Result result = RevisionComparer.add(
+            Result result = Comparisons.compared(
                     gate.check(revised),
                     leavingUndecided((Result.Complete) gate.check(old), "quick"),
                     Models.sources(revised).withAgainst(Models.sources(old)));

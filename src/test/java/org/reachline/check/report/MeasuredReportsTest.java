@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
-import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Comparisons;
 import org.reachline.testing.Models;
 
 final class MeasuredReportsTest {
@@ -76,7 +76,7 @@ final class MeasuredReportsTest {
     }
 
     private String compared(String old, String revised) {
-        Result result = RevisionComparer.add(
+        Result result = Comparisons.compared(
                 check(revised), check(old), Models.sources(revised).withAgainst(Models.sources(old)));
         return TextReport.of(result, () -> Models.parse(revised));
     }

@@ -11,12 +11,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
-import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Comparisons;
 import org.reachline.testing.Models;
 
 /** No report and no exit code takes a result with something undecided for a pass. */
@@ -74,7 +74,7 @@ final class UndecidedReportsTest {
     }
 
     private static Result compare(Result result, String text, Result old, String oldText) {
-        return RevisionComparer.add(result, old, Models.sources(text).withAgainst(Models.sources(oldText)));
+        return Comparisons.compared(result, old, Models.sources(text).withAgainst(Models.sources(oldText)));
     }
 
     private Result undecided(String text) {

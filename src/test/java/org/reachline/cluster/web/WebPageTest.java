@@ -32,7 +32,6 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.export.GraphService;
@@ -42,6 +41,7 @@ import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Credentials;
+import org.reachline.testing.Comparisons;
 import org.reachline.testing.Models;
 import org.reachline.testing.UndecidedResults;
 
@@ -87,7 +87,7 @@ class WebPageTest {
             JOBS.submissions.put(
                     "revised", new Submission("revised", "adam", "r1/main.tnces", compared, CheckOptions.DEFAULT));
             JOBS.results.put(
-                    "revised", RevisionComparer.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
+                    "revised", Comparisons.compared(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
             add(checker, "many", "r10/main.tnces", manyConfigurations());
             add(checker, "broken", "broken.tnces", "import \"" + MARKUP + "\"");
             CheckOptions failFast = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, true, 5_000);
@@ -235,7 +235,7 @@ class WebPageTest {
     @Test
     void aJobThatStoppedAtAKnownPropertyIsUnsureAndShowsItsOwnerAndCause() {
         Sources sources = Models.sources(STANDSTILL);
-        addStandstill(RevisionComparer.add(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
+        addStandstill(Comparisons.compared(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
 
         open("/");
         assertThat(find(".tiles").getText()).contains("1\nunsure", "0\nnothing new");
@@ -251,7 +251,7 @@ class WebPageTest {
     @Test
     void aRevisionThatChecksLessIsUnsure() {
         Sources old = Models.sources(STANDSTILL + "\nproperty gone : AG 1 < 2");
-        addStandstill(RevisionComparer.add(
+        addStandstill(Comparisons.compared(
                 standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
 
         open("/");
@@ -693,7 +693,7 @@ class WebPageTest {
     private void addCompared(String old, String revised) {
         Sources sources = Models.sources(revised).withAgainst(Models.sources(old));
         addJob(sources);
-        JOBS.results.put("job", RevisionComparer.add(JOBS.results.get("job"), resultOf(sources.against()), sources));
+        JOBS.results.put("job", Comparisons.compared(JOBS.results.get("job"), resultOf(sources.against()), sources));
     }
 
     private void addJob(Sources sources) {

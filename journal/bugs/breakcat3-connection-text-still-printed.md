@@ -10,5 +10,5 @@ Case `breakcat3-connection-text-still-printed`, found by a tester that is a mode
   And results and reports, which are no errors, name their models as they were given.
 - **Tests:** `MisplacedCredentialsTest.noErrorShowsACredentialWhateverSurroundsIt` and `aTextWithoutItsQuotesIsNotTakenForModels`, both seen to fail before.
 - **Cost:** Any 64 hexadecimal digits in an error read `[hidden]`, also a digest in a path. A model's mistakes keep their file's name.
-- **Left:** A bare secret that is given as a model is printed as its name: `aBareSecretInPlaceOfAModelIsNotQuoted` is expected to fail.
-  A secret without the usual form is still printed behind a folder's name.
+- **Left until [later](secret-printed-as-a-name.md):** A bare secret that was given as a model was printed as its name.
+  A secret without the usual form was still printed behind a folder's name.

@@ -71,7 +71,7 @@ final class SubmitCommand implements Callable<Integer> {
                         model,
                         () -> revisions.complete(Sources.collectUpToFault(file)),
                         submitted -> receipt(model, submitted))
-                .exceptionally(failure -> CommandFailures.asResult(model, "", failure));
+                .exceptionally(failure -> submitter.unsent(model, failure));
     }
 
     private int print(Result receipt) {

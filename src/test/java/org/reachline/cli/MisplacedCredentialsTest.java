@@ -16,11 +16,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** Credentials are given where a path or a name belongs. */
 @Timeout(300)
@@ -95,19 +95,47 @@ class MisplacedCredentialsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a result names its model as given, and a digest has a secret's form",
-            failsWith = "the result's name")
-    void aBareSecretInPlaceOfAModelIsNotQuoted() {
-        CommandRun run =
-                CommandRun.of("check", "--data", folder.resolve("data"), secret).expect(2);
+    void aBareSecretInPlaceOfAModelIsNotQuoted() throws IOException {
+        Path junit = folder.resolve("junit.xml");
+        for (String given : List.of(secret, key, token, "./" + secret, '"' + secret + '"')) {
+            refusal(CommandRun.of("check", "--data", folder.resolve("data"), "--junit", junit, given));
+            assertThat(Files.readString(junit)).doesNotContain(secret, key, token);
+            refusal(CommandRun.of("query", "--data", folder.resolve("data"), given, "true"));
+            for (String command : List.of("check", "submit")) {
+                refusal(CommandRun.of(command, "--json", "--cluster", folder.resolve("cluster.json"), given));
+            }
+        }
+    }
 
-        assertThat(run.out() + run.err()).as("the result's name").doesNotContain(secret);
+    @Test
+    void norIsASecretThatWasChosenByHand() throws IOException {
+        String chosen = "correct horse/battery staple";
+        Path file = Files.writeString(folder.resolve("chosen.json"), text.replace(secret, chosen));
+        for (String given : List.of(chosen, "./" + chosen, folder + "/" + chosen)) {
+            for (CommandRun run : List.of(
+                    CommandRun.of("status", "--cluster", given),
+                    CommandRun.of("check", "--cluster", file, given),
+                    CommandRun.of("submit", "--json", "--cluster", file, given))) {
+                assertThat(refusal(run) + run.out()).doesNotContain("horse", "staple");
+            }
+        }
+    }
+
+    @Test
+    void aModelThatIsNamedByADigestKeepsItsName() throws IOException {
+        Path invalid = Files.writeString(folder.resolve("0123abcd".repeat(8)), "configuration");
+        String missing = invalid + ".tnces";
+
+        assertThat(CommandRun.of("check", "--json", "--data", folder.resolve("data"), invalid, missing)
+                        .expect(2)
+                        .results())
+                .extracting(Result::model)
+                .containsExactly(invalid.toString(), missing);
     }
 
     @Test
     void aMissingFileIsStillNamed() {
-        for (Path path : List.of(folder.resolve("missing"), folder.resolve("missing/cluster.json"))) {
+        for (Path path : List.of(folder.resolve("missing.json"), folder.resolve("missing/cluster.json"))) {
             assertThat(refusal(CommandRun.of("status", "--cluster", path))).contains(path + ": no such file");
         }
     }

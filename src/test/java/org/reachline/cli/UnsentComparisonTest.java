@@ -9,21 +9,21 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 @Timeout(300)
 class UnsentComparisonTest {
-    @Test
-    @KnownIssue(because = "the command writes that result without the old model", failsWith = "the comparison")
-    void aModelThatNeverBecameAJobHasAComparison(@TempDir Path folder) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"submit", "check"})
+    void aModelThatNeverBecameAJobHasAComparison(String command, @TempDir Path folder) throws IOException {
         try (Socket refusing = new Socket()) {
             refusing.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             Path cluster = folder.resolve("cluster.json");
@@ -31,7 +31,7 @@ class UnsentComparisonTest {
                     .write(cluster);
             Path model = Files.writeString(folder.resolve("m.tnces"), Models.GROWS_BEHIND_TESTS_FOR_ZERO);
 
-            Result result = CommandRun.of("submit", model, "--against", model, "--json", "--cluster", cluster)
+            Result result = CommandRun.of(command, model, "--against", model, "--json", "--cluster", cluster)
                     .expect(3)
                     .results()
                     .getFirst();

@@ -57,11 +57,9 @@ final class ClusterChecks implements Checks {
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()
-                .exceptionally(failure -> resultOf(
-                        model,
-                        job.exceptionally(_ -> "").join(),
-                        ticket.progress().get(),
-                        failure));
+                .exceptionally(failure -> job.exceptionally(_ -> "").join().isEmpty()
+                        ? submitter.unsent(model, failure)
+                        : resultOf(model, job.join(), ticket.progress().get(), failure));
         return new Ticket(result, ticket.progress(), () -> ModelReader.read(sourcesOf(job.join())));
     }
 
@@ -81,14 +79,11 @@ final class ClusterChecks implements Checks {
     /** Whatever trouble this command has, that does not end a job, so it must not report a final status. */
     static Result resultOf(String model, String job, Progress last, Throwable failure) {
         Result.Unanswered lost = CommandFailures.asResult(model, job, failure);
-        return job.isEmpty()
-                ? lost
-                : new Result.Pending(
-                        model,
-                        job,
-                        last.equals(Progress.NONE) ? Status.QUEUED : Status.RUNNING,
-                        last,
-                        "%s; 'result %2$s' gets the job's result, and 'cancel %2$s' ends it"
-                                .formatted(lost.error(), job));
+        return new Result.Pending(
+                model,
+                job,
+                last.equals(Progress.NONE) ? Status.QUEUED : Status.RUNNING,
+                last,
+                "%s; 'result %2$s' gets the job's result, and 'cancel %2$s' ends it".formatted(lost.error(), job));
     }
 }

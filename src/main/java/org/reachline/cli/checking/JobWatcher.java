@@ -167,7 +167,8 @@ public final class JobWatcher implements AutoCloseable {
         try {
             return client.result(job, Duration.ZERO);
         } catch (UnknownJobException e) {
-            return new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage()));
+            return UnknownNames.hiddenIn(
+                    new Result.Unanswered(job, job, Status.INVALID, String.valueOf(e.getMessage())), client::masked);
         }
     }
 

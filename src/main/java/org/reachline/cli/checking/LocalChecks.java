@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
@@ -77,7 +78,7 @@ final class LocalChecks implements Checks {
             progress = job::progress;
             var _ = job.result()
                     .thenCompose(own -> compared(own, seat))
-                    .exceptionally(failure -> CommandFailures.asResult(name, "", failure))
+                    .exceptionally(failure -> CommandFailures.asResultWithoutJob(name, failure, before != null))
                     .thenAcceptAsync(outcome -> finish(outcome, seat), finishers)
                     .whenComplete((_, _) -> seat.leave());
         }
@@ -98,7 +99,7 @@ final class LocalChecks implements Checks {
                 Duration spent = age.elapsed().minus(ageAtReading);
                 open.enterAlone(next -> attempt(next, spent));
             } else {
-                result.complete(outcome);
+                result.complete(UnknownNames.hiddenIn(outcome, UnaryOperator.identity()));
             }
         }
     }

@@ -8,6 +8,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Result;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.protocol.SourcePacker;
@@ -58,6 +60,11 @@ public final class Submitter implements AutoCloseable {
                 .thenCompose(read -> packAndUpload(model, read))
                 .thenApplyAsync(receipt, receivers)
                 .whenComplete((_, _) -> room.release(bytes));
+    }
+
+    /** Returns the result of a model that {@link #submit} could not make a job of. */
+    public Result unsent(String model, Throwable failure) {
+        return UnknownNames.hiddenIn(CommandFailures.asResultWithoutJob(model, failure, old != null), client::masked);
     }
 
     @Override

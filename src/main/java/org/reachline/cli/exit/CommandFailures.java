@@ -9,6 +9,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.report.Printable;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.ForbiddenException;
@@ -59,6 +60,14 @@ public final class CommandFailures {
         };
         return new Result.Unanswered(
                 model, failure instanceof LostJobException lost ? lost.job() : job, status, describe(failure));
+    }
+
+    /** The same for a model without a job. If it failed, and was to be {@code compared}, it gets a comparison that vouches for nothing. */
+    public static Result asResultWithoutJob(String model, Throwable thrown, boolean compared) {
+        Result.Unanswered result = asResult(model, "", thrown);
+        return compared && RevisionComparer.appliesTo(result)
+                ? RevisionComparer.uncompared(result, result.error())
+                : result;
     }
 
     /** Returns the cause for the user, and logs it if it is a bug. */

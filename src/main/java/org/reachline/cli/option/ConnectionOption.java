@@ -33,15 +33,8 @@ public final class ConnectionOption {
      */
     public Optional<Path> name() {
         Path path = Path.of(file);
-        boolean isPath = file.endsWith(".json")
-                || Files.exists(path, LinkOption.NOFOLLOW_LINKS)
-                || (path.getNameCount() > 1 && Files.isDirectory(firstFolderOf(path)));
+        boolean isPath = file.endsWith(".json") || Files.exists(path, LinkOption.NOFOLLOW_LINKS);
         return isGiven() && isPath ? Optional.of(path) : Optional.empty();
-    }
-
-    private static Path firstFolderOf(Path path) {
-        Path root = path.getRoot();
-        return root == null ? path.getName(0) : root.resolve(path.getName(0));
     }
 
     public Path file() {

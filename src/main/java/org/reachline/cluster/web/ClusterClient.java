@@ -86,6 +86,11 @@ public final class ClusterClient implements AutoCloseable {
         filter.requireNoneIn(sources);
     }
 
+    /** Hides this client's secret in a text, even one that was chosen by hand. */
+    public String masked(String text) {
+        return filter.masked(text);
+    }
+
     /**
      * Completes with a job's id once it is durable, and blocks while the uploads are far behind. However often the
      * request is repeated, its key makes it one job.
@@ -193,11 +198,11 @@ public final class ClusterClient implements AutoCloseable {
 
     private byte[] onJob(String prefix, String job, String suffix, byte @Nullable [] body, Duration wait) {
         if (!job.matches("[\\w-]{1,200}")) {
-            throw new UnknownJobException(job);
+            throw new UnknownJobException(masked(job));
         }
         HttpResponse<byte[]> response = members.send(prefix + "/" + job + suffix, body, wait);
         if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
-            throw UnknownJobException.asTold(job, Replies.Problem.in(response));
+            throw UnknownJobException.asTold(masked(job), masked(Replies.Problem.in(response)));
         }
         return body(response);
     }

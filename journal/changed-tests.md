@@ -123,3 +123,9 @@ Again a model that wrote none of the changes read the changed tests. It held the
 | `ImperfectClusterTest`, `FrugalPathsTest`, `NumberedGraphTest` | Stricter |
 | `AllocatorTest` | Exact, with its earlier figures again |
 | `BenchTest`, `DuckDb`, `WholeGraphsTest`, `LocalExplorerTest`, and those in which only calls changed | The same assertions |
+
+## Changed with later fixes
+
+| Test | Change |
+|---|---|
+| `MisplacedCredentialsTest.aMissingFileIsStillNamed` | Its first path now ends in `.json`. It demanded that `FOLDER/missing` be quoted, which cannot be told from [a secret behind a folder](bugs/secret-printed-as-a-name.md). |

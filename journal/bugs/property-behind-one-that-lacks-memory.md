@@ -13,4 +13,4 @@ An exploration does this only once the disk has not helped. The judge now skips 
 
 **Cost.** One more count for each claim that lacks memory. With hundreds of those, a check takes long to call them undecided. `--time-limit` gives the verdicts so far.
 
-**Left.** An exploration that meets the limit on disk, or fills the disk, still leaves the later claims undecided.
+The same for the disk is in `property-behind-one-that-fills-the-disk.md`.

@@ -447,9 +447,7 @@ public final class Coordinator extends Actor {
         }
         failure.sightings().forEach(ledger::add);
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
-        if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
-                && failure.sender() != SearchParty.COORDINATOR
-                && (findsMoreMemory() || passesOverClaim(limit))) {
+        if (failure.sender() != SearchParty.COORDINATOR && goesOnAfter(limit)) {
             restartWith(() -> recovery.findNewest(this::startFrom));
             return;
         }
@@ -484,6 +482,15 @@ public final class Coordinator extends Actor {
         return leaner.isPresent();
     }
 
+    /** A worker has met a limit. Returns whether the search should go back to its checkpoint. Workers delete their states on disk as they leave. */
+    private boolean goesOnAfter(NoVerdictException limit) {
+        return switch (limit.reason()) {
+            case OUT_OF_MEMORY -> findsMoreMemory() || (spill.isExhausted() && passesOverClaim(limit));
+            case DISK_FULL, OVER_BUDGET -> passesOverClaim(limit);
+            default -> false;
+        };
+    }
+
     /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
     private boolean findsMoreMemory() {
         if (scouting.yieldMemory() || (spill.spilling() && afterCount == null && kept.giveUp())) {
@@ -501,8 +508,7 @@ public final class Coordinator extends Actor {
 
     /** No more room can be had for the claim at hand. Returns whether others wait, for which the states should be counted again. */
     private boolean passesOverClaim(NoVerdictException lack) {
-        Optional<WaitingClaims> waiting =
-                afterCount == null || !spill.isExhausted() ? Optional.empty() : afterCount.waitingClaims();
+        Optional<WaitingClaims> waiting = afterCount == null ? Optional.empty() : afterCount.waitingClaims();
         waiting.ifPresent(claims -> {
             handle.shareClaims(claims);
             lackOfClaim = lack;

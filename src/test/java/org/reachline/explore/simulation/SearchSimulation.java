@@ -18,6 +18,7 @@ import org.reachline.explore.group.SearchLimits;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Outcomes;
 
@@ -45,6 +46,9 @@ final class SearchSimulation {
 
     /** A test may replace them before it starts an attempt. */
     SearchLimits limits;
+
+    /** While there is one, each write of a file of states throws it. */
+    NoVerdictException spillRefusal;
 
     final List<Peer> peers;
     final SimulatedCheckpointLog catalog = new SimulatedCheckpointLog(this);

@@ -122,6 +122,9 @@ final class SimulatedFiles implements RunFiles {
             public void write(long number, byte[] content) {
                 world.coverage.spilledFiles++;
                 world.coverage.note(Coverage.Feature.WENT_TO_DISK, true);
+                if (world.spillRefusal != null) {
+                    throw world.spillRefusal;
+                }
                 node.disk.write(prefix + number, content);
             }
 

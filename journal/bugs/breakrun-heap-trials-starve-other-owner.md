@@ -8,5 +8,5 @@ Case `breakrun-heap-trials-starve-other-owner`, found by a tester, a model. It w
   A suspect may be sound, so while all its owner's trials are put off, it is tried beside the others after 4, 8, 16 minutes and so on.
 - **Tests:** `HeapTrialsTest`. Both cases pass on a real node.
 - **Cost:** On a node that is never idle, each job that fits nowhere fails two minutes after the last, or an hour.
-- **Limits:** A job that arrives during a trial waits for its end. A long search still pauses for trials, and a composition of over an hour starts again. Without that, a suspect on a busy node would never end.
+- **Limits:** A job that arrives during a trial waits for its end. A long search still pauses for trials, and a composition of over an hour starts again. Without that, a suspect on a busy node would never end. `aLongSearchDoesNotPauseForAnotherOwnersTrial` is expected to fail.
 - **Guessed wrongly:** The first test had a node so small that the large jobs queued for cores. It measured the sharing of cores, not the trials.

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** A really full heap may fail any thread, so here the reading of one model throws what it would. */
 @Timeout(120)
@@ -26,15 +28,31 @@ class SecondTryTest {
                     "module M { place p = 1  transition t : p[1, 1] -> p } configuration C { instance m : M }"
                             .getBytes(UTF_8)));
 
+    private final AtomicInteger tries = new AtomicInteger();
+
     @ParameterizedTest
     @CsvSource({"1, false, COMPLETE", "1, true, COMPLETE", "9, false, FAILED"})
     void aModelThatMeetsAFullHeapBesideAnotherIsTriedOnceMore(
             int failures, boolean against, Status status, @TempDir Path data) throws Exception {
+        assertThat(statusBesideAnother(failures, against, data)).isEqualTo(status);
+        assertThat(tries).hasValue(2);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a full heap at the second try is taken to be the model's own doing",
+            failsWith = "the model that fits alone")
+    void aModelThatFitsAloneSurvivesAHeapThatIsStillFullAtItsSecondTry(@TempDir Path data) throws Exception {
+        assertThat(statusBesideAnother(2, false, data))
+                .as("the model that fits alone")
+                .isEqualTo(Status.COMPLETE);
+    }
+
+    private Status statusBesideAnother(int failures, boolean against, Path data) throws Exception {
         OpenModels open = new OpenModels(4, 1L << 40);
         try (LocalChecks checks = new LocalChecks(
                 new LocalChecker(data, 4, 64 << 20), 4, CheckOptions.DEFAULT, against ? MODEL : null, open)) {
             CompletableFuture<Sources> slow = new CompletableFuture<>();
-            AtomicInteger tries = new AtomicInteger();
             Ticket other = checks.start("other", slow::join);
             Ticket large = checks.start("large", () -> {
                 if (tries.incrementAndGet() <= failures) {
@@ -45,9 +63,8 @@ class SecondTryTest {
                 return MODEL;
             });
 
-            assertThat(large.result().get().status()).isEqualTo(status);
             assertThat(other.result().get().status()).isEqualTo(Status.COMPLETE);
-            assertThat(tries).hasValue(2);
+            return large.result().get().status();
         }
     }
 }

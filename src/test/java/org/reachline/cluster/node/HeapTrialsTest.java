@@ -12,6 +12,7 @@ import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.KnownIssue;
 
 /** Ada's jobs go on beside Bob's, whose tasks fill the heap of the only node after ten seconds. */
 class HeapTrialsTest {
@@ -54,6 +55,20 @@ class HeapTrialsTest {
 
         assertCompletes(submit(SimulatedTask.search(100, 600, 1), 0), 800);
         assertThat(endedJobs()).isGreaterThan(ended + 3);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "only a node of its own shows whether a job fills the heap",
+            failsWith = "the attempts of Ada's search")
+    void aLongSearchDoesNotPauseForAnotherOwnersTrial() {
+        beginTrials();
+
+        assertCompletes(submit(SimulatedTask.search(100, 600, 1), 0), 800);
+        assertThat(cluster.attempts)
+                .filteredOn(one -> one.task.id() == 100)
+                .as("the attempts of Ada's search")
+                .hasSize(1);
     }
 
     @Test

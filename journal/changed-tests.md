@@ -129,3 +129,5 @@ Again a model that wrote none of the changes read the changed tests. It held the
 | Test | Change |
 |---|---|
 | `MisplacedCredentialsTest.aMissingFileIsStillNamed` | Its first path now ends in `.json`. It demanded that `FOLDER/missing` be quoted, which cannot be told from [a secret behind a folder](bugs/secret-printed-as-a-name.md). |
+| `GraphReuseTest.killedBuilders…` | The flip of a bit now excludes the store's reads and writes. A look-up of stages may outlast a check that a kept graph has answered, and deleted a damaged file between the test's listing and its read. Seeds, flips and assertions are the same. |
+| `DamageTest`, the four tests that write in a new term | The set-up starts again on empty disks, at most five times, if a log lacks the value that is to be damaged. An election that takes two seconds on a loaded machine ends in a new group, whose snapshot has the value. Nothing is repeated once the damage is done, and the assertions are the same. |

@@ -39,7 +39,16 @@ final class CopyFiles {
 
     /** Returns the file of the log that holds a text. */
     static Path holding(TestGroup group, String member, String text) {
-        return first(group, member, file -> file.toString().contains("/current/log_") && offset(file, text) >= 0);
+        return first(group, member, file -> isLogWith(file, text));
+    }
+
+    static boolean allLogsHold(TestGroup group, String text) throws IOException {
+        for (String member : group.names) {
+            if (group.files(member).stream().noneMatch(file -> isLogWith(file, text))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Changes a byte of a text in the log, in place, so that the member may be running. */
@@ -87,6 +96,10 @@ final class CopyFiles {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static boolean isLogWith(Path file, String text) {
+        return file.toString().contains("/current/log_") && offset(file, text) >= 0;
     }
 
     private static int offset(Path file, String text) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.reachline.platform.transport.Peer;
 
 /** Damage costs only the writes that it has hit, and never in silence. */
 class DamageTest {
+    private static final int MOST_SET_UPS = 5;
     private static final String LARGE = "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes());
 
     @TempDir
@@ -32,14 +34,14 @@ class DamageTest {
     @CsvSource({"1, true", "3, true", "3, false"})
     void theSameDamageInEveryLogWaitsForTheOperatorWhoKeepsWhatLiesBefore(int members, boolean inClosedFile)
             throws Exception {
-        try (TestGroup group = new TestGroup(root, members)) {
-            group.put("early", "kept");
-            group.put("late", "damaged");
+        try (TestGroup group = stoppedWithLogsHolding("damaged", members, running -> {
+            running.put("early", "kept");
+            running.put("late", "damaged");
             if (inClosedFile) {
-                writeInANewTerm(group);
+                writeInANewTerm(running);
             }
-            group.awaitAllCaughtUp();
-            group.stop(group.names);
+            running.awaitAllCaughtUp();
+        })) {
             for (String name : group.names) {
                 CopyFiles.damage(group, name, "damaged");
             }
@@ -54,13 +56,13 @@ class DamageTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void damageInTheLogOfAnEarlierReleaseIsNotPassedOver(int members) throws Exception {
-        try (TestGroup group = new TestGroup(root, members)) {
-            group.put("early", "kept");
-            group.put("late", "damaged");
+        try (TestGroup group = stoppedWithLogsHolding("damaged", members, running -> {
+            running.put("early", "kept");
+            running.put("late", "damaged");
             if (members > 1) {
-                writeInANewTerm(group);
+                writeInANewTerm(running);
             }
-            group.stop(group.names);
+        })) {
             for (String name : group.names) {
                 Path mark = CopyFiles.named(group, name, "/acknowledged-");
                 Files.delete(mark);
@@ -79,12 +81,12 @@ class DamageTest {
     @ParameterizedTest
     @CsvSource({"0, false", "8, false", "12, false", "12, true"})
     void damageThatTheSnapshotCoversCostsNothing(int offset, boolean inClosedFile) throws IOException {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            putAroundSnapshot(group);
+        try (TestGroup group = stoppedWithLogsHolding("precious", 1, running -> {
+            putAroundSnapshot(running);
             if (inClosedFile) {
-                writeInANewTerm(group);
+                writeInANewTerm(running);
             }
-            group.stop("a");
+        })) {
             TestGroup.flipByte(CopyFiles.holding(group, "a", "precious"), offset);
             for (int start = 0; start < 2; start++) {
                 group.start(group.names);
@@ -143,10 +145,10 @@ class DamageTest {
 
     @Test
     void oneSoundLogMendsTheOthers() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job", "precious");
-            writeInANewTerm(group);
-            group.stop(group.names);
+        try (TestGroup group = stoppedWithLogsHolding("precious", 3, running -> {
+            running.put("job", "precious");
+            writeInANewTerm(running);
+        })) {
             CopyFiles.damage(group, "a", "precious");
             Files.delete(CopyFiles.holding(group, "b", "precious"));
             group.start(group.names);
@@ -378,6 +380,30 @@ class DamageTest {
         awaitTrue(() -> Files.notExists(first));
         group.put("early", "kept");
         group.put("late", "damaged");
+    }
+
+    /**
+     * Returns a stopped group that has taken some writes. Members whose election is slow found a new group, which has all earlier
+     * writes in its snapshot and so no log to damage. The writes are then made again on empty disks.
+     */
+    private TestGroup stoppedWithLogsHolding(String text, int members, Consumer<TestGroup> writes) throws IOException {
+        for (int attempt = 0; attempt < MOST_SET_UPS; attempt++) {
+            TestGroup group = new TestGroup(root.resolve("set-up-" + attempt), members);
+            boolean held = false;
+            try {
+                writes.accept(group);
+                group.stop(group.names);
+                held = CopyFiles.allLogsHold(group, text);
+                if (held) {
+                    return group;
+                }
+            } finally {
+                if (!held) {
+                    group.close();
+                }
+            }
+        }
+        throw new AssertionError("no group has kept this in all its logs: " + text);
     }
 
     /** A new term closes the log's open file. A lead ends if too much waits to be written. */

@@ -16,7 +16,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -128,20 +132,25 @@ final class GraphReuseTest {
         Store files = new FolderStore(
                 folder, 1 << 30, key -> Fingerprints.of(key).toString().substring(0, 2));
         Random faults = new Random(FIRST_SEED);
+        // A look-up of stages may outlast the check that did not need it, and deletes a damaged file that it meets.
+        ReadWriteLock flipping = new ReentrantReadWriteLock();
         Store killing = new Store() {
             @Override
             public Optional<byte[]> get(byte[] key) {
-                return files.get(key);
+                return holding(flipping.readLock(), () -> files.get(key));
             }
 
             @Override
             public boolean put(byte[] key, byte[] value) {
-                return faults.nextInt(4) > 0 && files.put(key, value);
+                return faults.nextInt(4) > 0 && holding(flipping.readLock(), () -> files.put(key, value));
             }
         };
 
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 5)
-                .forEach(seed -> checkChain(seed, killing, () -> flipABitOfOneOfTheNewest(folder, faults)));
+                .forEach(seed -> checkChain(
+                        seed,
+                        killing,
+                        () -> holding(flipping.writeLock(), () -> flipABitOfOneOfTheNewest(folder, faults))));
 
         assertThat(queried).hasPositiveValue();
     }
@@ -471,14 +480,23 @@ final class GraphReuseTest {
         return new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000, 0, true);
     }
 
-    private static void flipABitOfOneOfTheNewest(Path folder, Random random) {
+    private static <T> T holding(Lock lock, Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static Path flipABitOfOneOfTheNewest(Path folder, Random random) {
         File[] files = requireNonNull(folder.toFile().listFiles());
         Arrays.sort(files, Comparator.comparingLong(File::lastModified).reversed());
         try {
             Path file = files[random.nextInt(Math.min(files.length, 6))].toPath();
             byte[] bytes = Files.readAllBytes(file);
             bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-            Files.write(file, bytes);
+            return Files.write(file, bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -27,7 +27,7 @@ One kind of claim must fail such a check: a top-level wait for a mode, such as `
 Such a wait is exempt, unless the switch takes an instance that can influence its trigger to a mode in which the trigger is not read.
 
 The check stops at about 16 times the states of the largest mode in doubt, or a million, and after ten minutes plus 16 times the revision's time, since only urgency may bound the model. The revision is then unsure.
-A second tester found [five holes](bugs/breakgate3-holes-of-the-trial.md) in its first form.
+A second tester found [five holes](bugs/breakgate3-holes-of-the-trial.md) in its first form, and a third [seven ways round it](bugs/breakgate6-seemingly-harmless-switches.md).
 
 **Not built.** To carry `Share.neverFired` in results needs no further check. But a bin that overflows may need no new transition, and a shorter mode would hide that.
 
@@ -58,4 +58,4 @@ The 100 revisions of seed 1 took 160 processor seconds from an empty store, and 
 ## Limits
 
 - If only an urgent switch keeps a claim true, each edit that can influence that switch is still unsure.
-- A new urgent switch, and one that ends a local wait, are still judged by the texts alone.
+- The urgent switches of a new mode are still judged by the texts alone.

@@ -8,22 +8,24 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.hash.HashCode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Switch;
 
 /**
- * The urgent switches that may take paths from an obligation of one configuration. Time stops while one is open, so the obligation
- * does not see what would have come next. Each counts unless it is shown to be harmless, and a revision may have only those of the
- * old model. They must have the same {@link Influences#opening}, or else the same guards, and pass an {@link UrgencyTrial}.
+ * Urgent switches that may take paths from an obligation of one configuration. Time stops while one is open, so the obligation
+ * does not see what would have come next. A revision passes on its text only if each has the {@link Influences#opening} of an old one,
+ * and nothing has changed that can influence the obligation. Otherwise it must pass an {@link UrgencyTrial}.
+ *
+ * <p>No trial looks behind a switch. So one that leads out of the obligation's sight must also have the guard of an old one.
  */
 final class Escapes implements Extent {
     private final CheckedModel side;
@@ -44,77 +46,84 @@ final class Escapes implements Extent {
         this.escapes = Suppliers.memoize(() -> escapes.get().toList());
     }
 
-    /** For a formula about whole paths. No other configuration can take it up halfway, so no urgent switch is harmless. */
-    static Obligation fromPaths(CheckedModel side, Obligation claim) {
-        int index = side.indexOf(claim.where());
-        Supplier<HashCode> causes = causesOf(side, claim);
-        return claim.as(
-                Kind.PATHS,
-                new Escapes(
-                        side,
-                        claim.extent(),
-                        () -> side.urgentFrom(index)
-                                .map(change -> new Escape(
-                                        change,
-                                        Sets.union(side.influences().opening(change), Set.of(causes.get())),
-                                        () -> false))));
+    /** For a formula about whole paths. No other configuration can take it up halfway, so every urgent switch leads out of its sight. */
+    static Stream<Obligation> fromPaths(CheckedModel side, Obligation claim) {
+        Watch watch = new Watch(side, claim, claim.reads(), _ -> false);
+        return Stream.of(watch.obligation(Kind.PATHS, () -> side.urgentFrom(watch.home())));
     }
 
     /**
-     * For an obligation that another configuration can take up. A switch is harmless if it restarts all that is wired to what is
-     * watched, or if the obligation binds wherever urgent switches take that.
+     * For an obligation that another configuration can take up.
      *
+     * @param watched the full paths of what can break it
      * @param mayTakeUp whether a configuration that has the same obligation goes on where this one stops
+     * @param waits whether it waits for an instance to respond
      */
-    static Obligation fromWatch(CheckedModel side, Obligation claim, Kind kind, IntPredicate mayTakeUp) {
+    static Stream<Obligation> fromWatch(
+            CheckedModel side,
+            Obligation claim,
+            Collection<String> watched,
+            Kind kind,
+            IntPredicate mayTakeUp,
+            boolean waits) {
         IntPredicate goesOnIn = index -> mayTakeUp.test(index)
                 && side.obligations().covers(claim, side.nets().get(index).name());
-        return claim.as(kind, new Escapes(side, claim.extent(), new Watch(side, claim, goesOnIn, _ -> false)::escapes));
+        return new Watch(side, claim, watched, _ -> false).obligations(kind, goesOnIn, waits);
     }
 
     /** For what a top-level property reads in one configuration. It binds wherever it asks no less. With only an {@code in}, it watches all. */
-    static Obligation fromTopLevel(CheckedModel side, Obligation claim, ModeReadings readings) {
+    static Stream<Obligation> fromTopLevel(CheckedModel side, Obligation claim, ModeReadings readings) {
         int home = side.indexOf(claim.where());
         IntPredicate goesOnIn = index ->
                 readings.asksNoLess(home, index) || (claim.reads().isEmpty() && !readings.tellsApart(home, index));
-        return claim.as(
-                Kind.WATCH,
-                new Escapes(
-                        side,
-                        claim.extent(),
-                        new Watch(side, claim, goesOnIn, index -> readings.onlyAwaitsModes(home, index))::escapes));
+        return new Watch(side, claim, claim.reads(), index -> readings.onlyAwaitsModes(home, claim.reads(), index))
+                .obligations(Kind.WATCH, goesOnIn, readings.awaitsInstances());
     }
 
-    /** A fault that comes later is hidden just as one whose switch opens sooner. */
-    private static Supplier<HashCode> causesOf(CheckedModel side, Obligation claim) {
-        int home = side.indexOf(claim.where());
-        return Suppliers.memoize(() -> {
-            Set<String> read = claim.reads().stream()
-                    .map(Wiring::ownerOf)
-                    .filter(side.influences().wiring(home).instances()::contains)
-                    .collect(Collectors.toSet());
-            return side.influences().digestOf(side.influences().cone(Influences.sites(home, read)));
-        });
-    }
+    private record Watch(
+            CheckedModel side, Obligation claim, Collection<String> watched, IntPredicate asksForSwitchesTo) {
+        int home() {
+            return side.indexOf(claim.where());
+        }
 
-    private record Watch(CheckedModel side, Obligation claim, IntPredicate goesOnIn, IntPredicate asksForSwitchesTo) {
-        Stream<Escape> escapes() {
-            Traverser<Integer> onward = Traverser.<Integer>forGraph(
-                    index -> waysFrom(index).map(Switch::target).toList());
-            Supplier<HashCode> causes = causesOf(side, claim);
-            return waysFrom(side.indexOf(claim.where()))
-                    .filter(change -> !Streams.stream(onward.breadthFirst(change.target()))
-                            .allMatch(goesOnIn::test))
-                    .map(change -> new Escape(
-                            change,
-                            Sets.union(
-                                    side.influences().opening(change),
-                                    Set.of(
-                                            inAnyOrder(
-                                                    "keeps", takenAlong(change).map(NetDigests::digest)),
-                                            causes.get())),
-                            () -> Streams.stream(onward.breadthFirst(change.target()))
-                                    .allMatch(asksForSwitchesTo::test)));
+        /** A switch that restarts all that is wired to what is watched ends any fault with it. It can only cut a wait short. */
+        Stream<Obligation> obligations(Kind outOfSight, IntPredicate goesOnIn, boolean waits) {
+            return Stream.of(
+                    obligation(
+                            outOfSight,
+                            () -> waysFrom(home())
+                                    .filter(change -> !behind(change).allMatch(goesOnIn::test))),
+                    obligation(Kind.URGENCY, () -> waits ? side.urgentFrom(home()) : waysFrom(home())));
+        }
+
+        Obligation obligation(Kind kind, Supplier<Stream<Switch>> switches) {
+            return claim.as(kind, new Escapes(side, claim.extent(), () -> {
+                Supplier<HashCode> causes = Suppliers.memoize(this::causes);
+                return switches.get().map(change -> escape(change, causes.get()));
+            }));
+        }
+
+        private Escape escape(Switch change, HashCode causes) {
+            HashCode kept = inAnyOrder("keeps", takenAlong(change).map(NetDigests::digest));
+            return new Escape(
+                    change,
+                    Sets.union(side.influences().opening(change), Set.of(kept, causes)),
+                    () -> behind(change).allMatch(asksForSwitchesTo::test));
+        }
+
+        /** A fault that comes later is hidden just as one whose switch opens sooner. */
+        private HashCode causes() {
+            Influences influences = side.influences();
+            return inAnyOrder(
+                    "causes",
+                    influences.histories(home(), influences.wiring(home()).ownersOf(watched)));
+        }
+
+        /** Returns the configurations to which urgent switches can take what is watched, beginning with this one. */
+        private Stream<Integer> behind(Switch change) {
+            return Streams.stream(Traverser.<Integer>forGraph(
+                            index -> waysFrom(index).map(Switch::target).toList())
+                    .breadthFirst(change.target()));
         }
 
         private Stream<Switch> waysFrom(int configuration) {
@@ -124,9 +133,9 @@ final class Escapes implements Extent {
 
         private Stream<String> takenAlong(Switch change) {
             Wiring wiring = side.influences().wiring(change.source());
-            Set<Wiring.Part> watched = wiring.partsAlong(claim.reads());
+            Set<Wiring.Part> parts = wiring.partsAlong(watched);
             return side.influences().keptBy(change).stream()
-                    .filter(kept -> claim.reads().isEmpty() || watched.contains(wiring.partOf(kept)));
+                    .filter(kept -> watched.isEmpty() || parts.contains(wiring.partOf(kept)));
         }
     }
 
@@ -144,7 +153,7 @@ final class Escapes implements Extent {
         return before.extent() instanceof Escapes old
                         && after.extent() instanceof Escapes own
                         && own.asked.covers(old.asked)
-                        && areAmong(own.guards(), old.guards())
+                        && (before.kind() == Kind.URGENCY || areAmong(own.guards(), old.guards()))
                 ? Optional.ofNullable(after.finding())
                         .map(finding -> new UrgencyTrial.Doubt(
                                 finding.rule(),

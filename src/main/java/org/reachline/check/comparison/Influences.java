@@ -146,9 +146,14 @@ final class Influences {
     Set<HashCode> opening(Switch change) {
         return Stream.concat(
                         side.digests(change.source()).conjuncts(change.guard()).stream(),
-                        sites(change.source(), wiring(change.source()).readBy(change))
-                                .map(site -> histories.computeIfAbsent(site, _ -> digestOf(cone(Stream.of(site))))))
+                        histories(change.source(), wiring(change.source()).readBy(change)))
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the digest of each instance's cone. */
+    Stream<HashCode> histories(int configuration, Set<String> instances) {
+        return sites(configuration, instances)
+                .map(site -> histories.computeIfAbsent(site, _ -> digestOf(cone(Stream.of(site)))));
     }
 
     private Switch switchOf(Change change) {

@@ -1,8 +1,12 @@
 package org.reachline.check.comparison;
 
-import com.google.common.collect.Streams;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
@@ -62,24 +66,34 @@ record ModeReadings(CheckedModel side, Claim claim) {
                 : formulas().allMatch(formula -> move.cannotMakeAtStart(true, formula));
     }
 
+    /** Whether it is a {@code leads to} whose response names more than modes. */
+    boolean awaitsInstances() {
+        return claim instanceof Claim.LeadsTo leads
+                && !(leads.response() instanceof StateFormula.Marking(var responses)
+                        && responses.stream()
+                                .allMatch(
+                                        response -> response.places().findAny().isEmpty()));
+    }
+
     /**
-     * Whether it is a wait for modes alone, which only urgent switches can end in time, and a switch keeps no wait from beginning. That is so if the trigger is
-     * settled on entering the source, or is read alike in the target, or the target has no instance that can influence it.
+     * Whether it is a wait for modes alone, which only urgent switches can end in time, and a switch keeps no wait from beginning. That is so if the
+     * target has no instance that can influence the trigger, or reads the trigger alike and keeps the wires between those that it has.
+     *
+     * @param reads the full paths of what the trigger reads in the source
      */
-    boolean onlyAwaitsModes(int source, int target) {
-        if (!(claim instanceof Claim.LeadsTo leads && leads.response() instanceof StateFormula.Marking(var responses))
-                || responses.stream()
-                        .anyMatch(response -> response.places().findAny().isPresent())) {
+    boolean onlyAwaitsModes(int source, Collection<String> reads, int target) {
+        if (!(claim instanceof Claim.LeadsTo leads) || awaitsInstances()) {
             return false;
         }
-        if (new Move(side, source, target).cannotMake(false, leads.trigger())) {
-            return true;
-        }
-        Wiring wiring = side.influences().wiring(source);
-        return leads.trigger() instanceof StateFormula.Marking(var triggers)
-                && Streams.stream(Traverser.<String>forGraph(wiring::readBy)
-                                .breadthFirst(wiring.readBy(triggers.get(source))))
-                        .noneMatch(side.influences().wiring(target).instances()::contains);
+        Wiring from = side.influences().wiring(source);
+        Wiring to = side.influences().wiring(target);
+        Set<String> causes =
+                ImmutableSet.copyOf(Traverser.<String>forGraph(from::readBy).breadthFirst(from.ownersOf(reads)));
+        return Collections.disjoint(causes, to.instances())
+                || (new Move(side, source, target).cannotMake(false, leads.trigger())
+                        && Sets.intersection(causes, to.instances()).stream()
+                                .allMatch(cause -> to.readBy(cause)
+                                        .containsAll(Sets.intersection(from.readBy(cause), to.instances()))));
     }
 
     /** Whether it says different things in two configurations even if no place holds a token, as an {@code in} makes it do. */

@@ -40,6 +40,7 @@ record Obligation(
         REQUIRED_EVENT("required event %s is %s"),
         INVARIANT_WATCH("an urgent switch leads away from invariant %s, and keeps what it watches,"),
         EVENT_WATCH("an urgent switch leads away from required event %s, and keeps what it watches,"),
+        URGENCY("an urgent switch may now come before a breach of %s"),
         OF_MODULE("%s is %s"),
         DENIED("%s is no longer denied"),
         NOT_ALLOWED("%s is now allowed");
@@ -56,7 +57,7 @@ record Obligation(
             return switch (this) {
                 case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, WATCH, INVARIANT, REQUIRED_EVENT -> true;
                 case PATHS, INVARIANT_WATCH, EVENT_WATCH -> true;
-                case SETTING, LIVE_ANYWHERE, WAIT, OF_MODULE, DENIED, NOT_ALLOWED -> false;
+                case SETTING, LIVE_ANYWHERE, WAIT, URGENCY, OF_MODULE, DENIED, NOT_ALLOWED -> false;
             };
         }
     }

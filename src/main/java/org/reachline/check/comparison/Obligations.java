@@ -3,6 +3,7 @@ package org.reachline.check.comparison;
 import static org.reachline.check.comparison.NetDigests.digest;
 
 import com.google.common.collect.Streams;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -49,16 +50,14 @@ final class Obligations {
                         new PropertyObligations(side).of(properties, outputReadings),
                         nets.stream()
                                 .flatMap(net -> invariants(net, side))
-                                .flatMap(one -> watched(one, Kind.INVARIANT_WATCH, side)),
-                        requiredEvents.stream()
-                                .map(event -> required(
-                                        event, nets.get(event.configuration()).name()))
-                                .flatMap(one -> watched(one, Kind.EVENT_WATCH, side))));
+                                .flatMap(one -> watched(one, one.reads(), Kind.INVARIANT_WATCH, side)),
+                        requiredEvents.stream().flatMap(event -> required(event, side))));
         };
     }
 
-    private static Stream<Obligation> watched(Obligation claim, Kind kind, CheckedModel side) {
-        return Stream.of(claim, Escapes.fromWatch(side, claim, kind, _ -> true));
+    private static Stream<Obligation> watched(
+            Obligation claim, Collection<String> paths, Kind kind, CheckedModel side) {
+        return Stream.concat(Stream.of(claim), Escapes.fromWatch(side, claim, paths, kind, _ -> true, false));
     }
 
     /** Either value of each can hide a fault: one that needs a path, or the lack of one. */
@@ -86,15 +85,19 @@ final class Obligations {
     }
 
     /** Which transitions send the event, and which act on it, is a matter of the plant. */
-    private static Obligation required(RequiredEvent event, String net) {
-        return new Obligation(
+    private static Stream<Obligation> required(RequiredEvent event, CheckedModel side) {
+        Configuration net = side.nets().get(event.configuration());
+        Obligation claim = new Obligation(
                 Kind.REQUIRED_EVENT,
                 event.input(),
                 digest(event.input() + " at " + event.receiver()),
                 Extent.WHOLE,
-                net,
+                net.name(),
                 List.of(event.input()),
-                new Finding(Counterexample.Kind.PROPERTY, Allowance.NO_EVENT_LOST.word(), null, net));
+                new Finding(Counterexample.Kind.PROPERTY, Allowance.NO_EVENT_LOST.word(), null, net.name()));
+        Stream<String> senders = event.drivers().stream()
+                .map(driver -> net.transitions().get(driver).name());
+        return watched(claim, Stream.concat(claim.reads().stream(), senders).toList(), Kind.EVENT_WATCH, side);
     }
 
     /** Returns what some rules demand of a configuration, which their model need not have. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
@@ -93,8 +94,7 @@ final class PropertyObligations {
             String where = side.nets().get(index).name();
             Set<String> reads = places.in(index);
             if (live.isEmpty()) {
-                Obligation watch = obligation(Kind.WATCH, property, text, Extent.WHOLE, where, reads);
-                obligations.add(Escapes.fromTopLevel(side, watch, new ModeReadings(side, property.claim())));
+                watchTopLevel(property, text, where, reads);
             }
             for (String path : reads) {
                 add(Kind.PLACE_READ, property, digest(path, text), Extent.WHOLE, where, List.of(path));
@@ -102,6 +102,7 @@ final class PropertyObligations {
             if (live.isPresent() && !live.get().transitions().get(index).isEmpty()) {
                 LiveSteps steps = new LiveSteps(side, index, live.get(), true);
                 add(Kind.LIVE_STEPS, property, text, steps, where, steps.names());
+                watchTopLevel(property, text, where, steps.names());
                 sites.add(steps);
             }
         }
@@ -123,6 +124,16 @@ final class PropertyObligations {
         }
     }
 
+    private void watchTopLevel(Property property, HashCode text, String where, Collection<String> reads) {
+        Obligation watch = obligation(Kind.WATCH, property, text, Extent.WHOLE, where, reads);
+        Escapes.fromTopLevel(side, watch, new ModeReadings(side, property.claim()))
+                .forEach(obligations);
+    }
+
+    private Stream<Obligation> watchLocal(Obligation claim, IntPredicate mayTakeUp, boolean waits) {
+        return Escapes.fromWatch(side, claim, claim.reads(), Kind.WATCH, mayTakeUp, waits);
+    }
+
     private void addLocal(Property property, String where) {
         int index = side.indexOf(where);
         Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
@@ -130,8 +141,7 @@ final class PropertyObligations {
             LiveSteps steps = new LiveSteps(side, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
             Obligation claim = add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
-            obligations.add(
-                    Escapes.fromWatch(side, claim, Kind.WATCH, property.claim().scope()::covers));
+            watchLocal(claim, property.claim().scope()::covers, false).forEach(obligations);
             return;
         }
         NetDigests digests = side.digests(index);
@@ -140,10 +150,8 @@ final class PropertyObligations {
             case Claim.Holds(StateFormula formula, StateFormula premise, var _) -> {
                 HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
                 Obligation claim = add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
-                obligations.add(
-                        isAboutSingleStates(formula)
-                                ? Escapes.fromWatch(side, claim, Kind.WATCH, _ -> true)
-                                : Escapes.fromPaths(side, claim));
+                (isAboutSingleStates(formula) ? watchLocal(claim, _ -> true, false) : Escapes.fromPaths(side, claim))
+                        .forEach(obligations);
             }
             case Claim.LeadsTo(
                     StateFormula trigger,
@@ -155,7 +163,7 @@ final class PropertyObligations {
                 Bounds bounds = new Bounds(least, limit);
                 Obligation claim = add(Kind.PROPERTY, property, meaning, bounds, where, reads);
                 add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
-                obligations.add(Escapes.fromWatch(side, claim, Kind.WATCH, scope::covers));
+                watchLocal(claim, scope::covers, true).forEach(obligations);
             }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());

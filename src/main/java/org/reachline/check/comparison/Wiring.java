@@ -108,12 +108,12 @@ final class Wiring {
     }
 
     /** Leaves out the paths of instances that the configuration lacks. */
+    Set<String> ownersOf(Collection<String> paths) {
+        return paths.stream().map(Wiring::ownerOf).filter(parts::containsKey).collect(Collectors.toSet());
+    }
+
     Set<Part> partsAlong(Collection<String> paths) {
-        return paths.stream()
-                .map(Wiring::ownerOf)
-                .filter(parts::containsKey)
-                .map(this::partOf)
-                .collect(Collectors.toSet());
+        return ownersOf(paths).stream().map(this::partOf).collect(Collectors.toSet());
     }
 
     HashCode digestOf(String instance) {

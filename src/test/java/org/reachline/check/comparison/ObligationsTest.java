@@ -167,10 +167,10 @@ final class ObligationsTest {
         String limp =
                 "configuration B { instance press : Press(3)  instance lamp : Lamp }  urgent switch go : A -> B when press.stuck keep all";
 
-        expect(
+        expectLines(
                 text.formatted(""),
                 text.formatted("place stuck  anytime transition jam : busy -> stuck") + limp,
-                UNWATCHED.formatted("works", "A"));
+                List.of("works is not shown to hold without urgent switches", UNWATCHED.formatted("works", "A")));
     }
 
     @ParameterizedTest
@@ -274,10 +274,12 @@ final class ObligationsTest {
         String old = LINE
                 + "configuration B extends A { }  switch trip : A -> B when press.busy keep press  urgent switch restart : B -> A";
 
-        expect(
+        expectLines(
                 old,
                 old.replace("switch trip", "urgent switch trip").replace("Press(3)", "Press(9)"),
-                "a switch may end the wait of property quick sooner in A and B");
+                List.of(
+                        "quick is not shown to hold without urgent switches",
+                        "a switch may end the wait of property quick sooner in A and B"));
     }
 
     @ParameterizedTest
@@ -469,9 +471,12 @@ final class ObligationsTest {
     }
 
     private void expect(String old, String revised, String told) {
-        List<String> lines = Stream.ofNullable(told).toList();
+        expectLines(old, revised, Stream.ofNullable(told).toList());
+    }
+
+    private void expectLines(String old, String revised, List<String> lines) {
         assertThat(against(old, revised).weakened()).isEqualTo(lines);
-        assertThat(gate.verdict(old, revised)).isEqualTo(told == null ? Verdict.NOTHING_NEW : Verdict.UNSURE);
+        assertThat(gate.verdict(old, revised)).isEqualTo(lines.isEmpty() ? Verdict.NOTHING_NEW : Verdict.UNSURE);
     }
 
     private RevisionComparison against(String old, String revised) {

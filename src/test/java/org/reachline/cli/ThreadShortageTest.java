@@ -71,8 +71,7 @@ class ThreadShortageTest {
     }
 
     @Test
-    void aJobOutlastsTenSecondsInWhichItsNodeCanStartNoThreadAndItsFilesAreDeleted(@TempDir Path folder)
-            throws Exception {
+    void aJobOutlastsAMinuteInWhichItsNodeCanStartNoThreadAndItsFilesAreDeleted(@TempDir Path folder) throws Exception {
         int port = ReservedPorts.take(2);
         Path file = folder.resolve("cluster.json");
         Path output = folder.resolve("output");
@@ -94,7 +93,7 @@ class ThreadShortageTest {
             // The leader knows no such run, so it orders its deletion at once.
             Files.createDirectories(checkpoints.resolve("0".repeat(64)));
             await(node, output, () -> Files.readString(output).contains("EAGAIN"));
-            Thread.sleep(Duration.ofSeconds(10));
+            Thread.sleep(Duration.ofMinutes(1));
             Files.move(none, folder.resolve("shortage"));
 
             assertThat(CommandRun.of("result", cluster, "--wait", job).expect(1).out())

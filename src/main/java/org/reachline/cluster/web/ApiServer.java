@@ -25,6 +25,7 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.VirtualThreadPool;
 import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.protocol.JobService;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.transport.Credentials;
 
 /** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a virtual thread, so one that waits holds none of the system's. */
@@ -119,10 +120,14 @@ public final class ApiServer implements AutoCloseable {
     private static VirtualThreadPool threads() {
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Runtime.getRuntime().availableProcessors() + SPARE_CARRIERS);
+        ThreadStarter.keepACarrier();
         // The connections limit the tasks.
-        VirtualThreadPool threads = new VirtualThreadPool(Integer.MAX_VALUE);
-        threads.setName("http");
-        return threads;
+        return new VirtualThreadPool(Integer.MAX_VALUE) {
+            @Override
+            public void execute(Runnable task) {
+                ThreadStarter.startVirtual(task);
+            }
+        };
     }
 
     /** Beyond loopback the port speaks TLS. It still takes plain requests, so that the gate can admit local ones. */

@@ -6,6 +6,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,6 +22,7 @@ public final class ThreadStarter {
     private static final int MOST_TRIES = 6_000;
 
     private static final BlockingQueue<Runnable> LATE = new LinkedBlockingQueue<>();
+    private static final AtomicBoolean KEEPS_A_CARRIER = new AtomicBoolean();
 
     static {
         Thread.ofPlatform().daemon().name("thread-starter").start(() -> {
@@ -46,7 +48,27 @@ public final class ThreadStarter {
 
     /** Runs some work on a virtual thread, which may need a new carrier. */
     public static void startVirtual(Runnable work) {
-        patiently(() -> Thread.startVirtualThread(work));
+        // The failure does not tell whether another carrier has taken the thread up.
+        AtomicBoolean taken = new AtomicBoolean();
+        patiently(() -> Thread.startVirtualThread(() -> {
+            if (!taken.getAndSet(true)) {
+                work.run();
+            }
+        }));
+    }
+
+    /**
+     * Keeps one carrier from ending as idle, for as long as the process lasts. A virtual thread that is woken while there is
+     * none, and none can start, is never run.
+     */
+    public static void keepACarrier() {
+        if (!KEEPS_A_CARRIER.getAndSet(true)) {
+            startVirtual(() -> {
+                while (true) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                }
+            });
+        }
     }
 
     /** Does something that may have to start a thread, now or once it can. It must bear being repeated after that failure. */

@@ -10,10 +10,10 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /**
  * Opens and writes a pipe on a thread of its own. So the caller's wait for a reader ends at an {@link Interruption}, though the system
@@ -22,8 +22,7 @@ import org.reachline.platform.concurrent.Interruption;
 final class PipeStream extends OutputStream {
     private static final Duration POLL = Duration.ofMillis(50);
 
-    private final ExecutorService thread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("pipe").factory());
+    private final ExecutorService thread = ThreadPools.withStacks("pipe-", 1, 0);
     private final OutputStream pipe;
 
     PipeStream(Callable<OutputStream> opening) throws IOException {

@@ -2,6 +2,7 @@ package org.reachline.platform.concurrent;
 
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +10,14 @@ import org.jspecify.annotations.Nullable;
  * reads, and silently ends a periodic task. This one passes it to {@link ThreadFailures}.
  */
 public final class SchedulingThread extends ScheduledThreadPoolExecutor {
+    /** Waits until its thread runs. Until then, giving it a task would try to start one, and fail in a lack of threads. */
     public SchedulingThread(String name) {
-        super(1, Thread.ofPlatform().daemon().name(name).factory());
-        // Its owner is made as the process starts, whereas its first task may come in a lack of threads.
-        ThreadStarter.patiently(this::prestartCoreThread);
+        this(Thread.ofPlatform().daemon().name(name).factory());
+    }
+
+    SchedulingThread(ThreadFactory factory) {
+        super(1, factory);
+        ThreadStarter.await(this::prestartCoreThread);
     }
 
     @Override

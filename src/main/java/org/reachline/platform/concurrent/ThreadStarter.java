@@ -27,7 +27,7 @@ public final class ThreadStarter {
     static {
         Thread.ofPlatform().daemon().name("thread-starter").start(() -> {
             while (true) {
-                repeat(Uninterruptibles.takeUninterruptibly(LATE), RETRY_PAUSE);
+                await(Uninterruptibles.takeUninterruptibly(LATE));
             }
         });
         // The JDK starts the thread of all futures' timers at their first use, and does not wait for it.
@@ -78,6 +78,11 @@ public final class ThreadStarter {
         } catch (OutOfMemoryError _) {
             LATE.add(starting);
         }
+    }
+
+    /** Does the same, but makes its caller wait. */
+    static void await(Runnable starting) {
+        repeat(starting, RETRY_PAUSE);
     }
 
     static void repeat(Runnable starting, Duration pause) {

@@ -10,17 +10,27 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class PatientPoolTest {
+    private final AtomicInteger refusals = new AtomicInteger(3);
+    private final AtomicInteger runs = new AtomicInteger();
+    private final ThreadFactory scarce = work -> {
+        if (refusals.getAndDecrement() > 0) {
+            throw new OutOfMemoryError("unable to create native thread");
+        }
+        return new Thread(work);
+    };
+
+    @Test
+    void aTimerThatIsMadeInALackOfThreadsTakesItsFirstTask() throws Exception {
+        refusals.set(10);
+
+        try (SchedulingThread timer = new SchedulingThread(scarce)) {
+            Future<Integer> task = timer.schedule(runs::incrementAndGet, 1, TimeUnit.MILLISECONDS);
+            assertThat(task.get(1, TimeUnit.MINUTES)).isOne();
+        }
+    }
+
     @Test
     void aTaskRunsOnceWhenThreadsCanBeStartedAgain() throws Exception {
-        AtomicInteger refusals = new AtomicInteger(3);
-        ThreadFactory scarce = work -> {
-            if (refusals.getAndDecrement() > 0) {
-                throw new OutOfMemoryError("unable to create native thread");
-            }
-            return new Thread(work);
-        };
-        AtomicInteger runs = new AtomicInteger();
-
         try (PatientPool pool = new PatientPool(2, 10, scarce, new ThreadPoolExecutor.AbortPolicy())) {
             Future<Integer> task = pool.submit(runs::incrementAndGet);
             assertThat(task.get(1, TimeUnit.MINUTES)).isOne();

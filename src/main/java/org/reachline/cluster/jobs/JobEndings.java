@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
@@ -69,8 +70,8 @@ public final class JobEndings {
         return end;
     }
 
-    /** Adds a job's ending to a write. */
-    EndRecord.Brief add(String id, JobEnding ending, long dateMillis, Map<String, byte[]> puts) {
+    /** Adds a job's ending to a write, and returns the one that it {@linkplain #settle shows}. */
+    EndRecord.Brief add(String id, JobEnding ending, long dateMillis, Map<String, byte[]> puts, Set<String> deletes) {
         EndRecord end = new EndRecord(
                 ending.status(),
                 dateMillis,
@@ -78,9 +79,12 @@ public final class JobEndings {
                 ending.verdicts(),
                 ending.size(),
                 JudgingRules.CURRENT);
-        puts.put(JobKeys.END + id, Records.write(end));
-        puts.put(JobKeys.RESULT + id, Records.write(ending.result()));
-        return end.brief();
+        if (others.areKeptFor(id)) {
+            // The one that is shown may have the time of another catalog.
+            puts.put(JobKeys.PLACED_END + id, Records.write(end.endedUptimeMillis()));
+        }
+        return settle(id, Records.write(end), Records.write(ending.result()), puts, deletes)
+                .endedAt(end.endedUptimeMillis());
     }
 
     /** Adds a leftover's ending to a write, as the job's own. */
@@ -88,15 +92,14 @@ public final class JobEndings {
         others.remove(id, ending.end(), deletes);
         // The endings that the job has here already may be younger.
         long endedUptimeMillis = uptime.nowMillis() - (others.areKeptFor(id) ? 0 : ending.ageMillis());
-        puts.put(JobKeys.END + id, ending.end());
-        puts.put(JobKeys.RESULT + id, ending.result());
         puts.put(JobKeys.PLACED_END + id, Records.write(endedUptimeMillis));
-        return ending.brief().endedAt(endedUptimeMillis);
+        return settle(id, ending.end(), ending.result(), puts, deletes).endedAt(endedUptimeMillis);
     }
 
     /** Adds a leftover's ending to a write beside the job's own, unless the job has it already. */
     void adoptAsOther(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts) {
-        if (!Arrays.equals(ending.end(), lead.get(JobKeys.END + id).orElse(null))) {
+        String key = JobKeys.END + id;
+        if (!Arrays.equals(ending.end(), puts.getOrDefault(key, lead.get(key).orElse(null)))) {
             others.add(id, ending.end(), ending.result(), puts);
         }
     }
@@ -111,6 +114,22 @@ public final class JobEndings {
     void forget(JobRecord job, Set<String> deletes) {
         others.forget(job.id(), deletes);
         forgetOwn(job, deletes);
+    }
+
+    /** An ending without a verdict changes places with a complete result that was merged while the job was open. */
+    private EndRecord.Brief settle(
+            String id, byte[] end, byte[] result, Map<String, byte[]> puts, Set<String> deletes) {
+        EndRecord.Brief brief = EndRecord.read(end).brief();
+        for (OtherEndings.Stored other : others.of(id)) {
+            if (brief.status() != Status.COMPLETE && other.end().status() == Status.COMPLETE) {
+                others.remove(id, other.record(), deletes);
+                others.add(id, end, result, puts);
+                return settle(id, other.record(), Records.get(lead, other.resultKey()), puts, deletes);
+            }
+        }
+        puts.put(JobKeys.END + id, end);
+        puts.put(JobKeys.RESULT + id, result);
+        return brief;
     }
 
     private void forgetOwn(JobRecord job, Set<String> deletes) {

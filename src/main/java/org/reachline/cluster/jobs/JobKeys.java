@@ -24,6 +24,9 @@ final class JobKeys {
 
     static final String OTHER_RESULT = "other-result/";
 
+    /** One of the {@link MergedSubmissions}. A slash and its date follow the id. */
+    static final String MERGED_SUBMISSION = "merged-submission/";
+
     private JobKeys() {}
 
     /** Returns the id in any of these keys. */

@@ -59,6 +59,7 @@ public final class JobLedger {
 
     private final Expiries ended = new Expiries();
     private final JobEndings endings;
+    private final MergedSubmissions submissions;
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
     private long nextSequence;
@@ -70,6 +71,7 @@ public final class JobLedger {
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
+        submissions = new MergedSubmissions(lead);
         Set<String> merged = lead.sizes(PLACED_JOB).keySet();
         lead.sizes(JOB).keySet().stream()
                 .map(key -> inherit(Records.get(lead, key)))
@@ -127,12 +129,14 @@ public final class JobLedger {
      *
      * @return false if it must be called again once the writes so far are durable
      */
-    boolean adopt(LeftoverJob found) {
-        String id = found.stored().job().id();
-        LedgerEntry known = entries.containsKey(id) ? requireSameCheck(found) : null;
+    boolean adopt(LeftoverJob offered) {
+        String id = offered.stored().job().id();
+        LedgerEntry known = entries.containsKey(id) ? requireSameCheck(offered) : null;
         if (known != null && known.isEnding()) {
             return false;
         }
+        boolean hasEndedHere = known != null && known.ended().isDone() && !isNewSubmission(offered, known);
+        LeftoverJob found = hasEndedHere ? offered.settled() : offered;
         Map<String, byte[]> puts = new HashMap<>();
         Set<String> deletes = new HashSet<>();
         LedgerEntry entry = known == null || givesWay(known, found) ? enter(found, puts) : known;
@@ -147,8 +151,13 @@ public final class JobLedger {
             endings.adoptAsOther(id, other, puts);
         }
         if (entry.ended().isDone()
-                && (!puts.isEmpty() || (found.ending().isEmpty() && found.isLaterSubmissionThan(entry.job())))) {
-            keepAsLongAs(entry, found, puts);
+                && (!puts.isEmpty() || (offered.ending().isEmpty() && offered.isLaterSubmissionThan(entry.job())))) {
+            keepAsLongAs(entry, offered, puts);
+        }
+        // A job that ends before this write is durable cannot show a result that comes with it.
+        boolean mayMissResult = known != null && !entry.ended().isDone() && taken.isEmpty() && !puts.isEmpty();
+        if (known != null && found.confirmed() && isNewSubmission(found, known)) {
+            submissions.join(known.job(), found.stored().job(), puts);
         }
         if (!puts.isEmpty()) {
             write(puts, deletes, () -> {
@@ -159,7 +168,7 @@ public final class JobLedger {
                 }
             });
         }
-        return true;
+        return !mayMissResult;
     }
 
     /** Sets who is told of each job of a leftover copy that has become durable here. */
@@ -181,8 +190,9 @@ public final class JobLedger {
     public void end(LedgerEntry entry, JobEnding ending) {
         if (entry.claimEnding()) {
             Map<String, byte[]> puts = new HashMap<>();
-            EndRecord.Brief end = endings.add(entry.job().id(), ending, environment.wallMillis(), puts);
-            write(puts, Set.of(), () -> close(entry, end));
+            Set<String> deletes = new HashSet<>();
+            EndRecord.Brief end = endings.add(entry.job().id(), ending, environment.wallMillis(), puts, deletes);
+            write(puts, deletes, () -> close(entry, end));
         }
     }
 
@@ -237,6 +247,7 @@ public final class JobLedger {
         for (LedgerEntry entry :
                 ended.keptFromBefore(uptime.nowMillis() - retention.toMillis(), MOST_FORGOTTEN_AT_ONCE)) {
             endings.forget(entry.job(), deletes);
+            submissions.forget(entry.job().id(), deletes);
             remove(entry, deletes);
         }
         if (!deletes.isEmpty()) {
@@ -245,8 +256,12 @@ public final class JobLedger {
     }
 
     private boolean givesWay(LedgerEntry entry, LeftoverJob found) {
-        return entry.ended().isDone()
-                && found.supersedes(entry.job(), entry.ended().join().status());
+        return entry.ended().isDone() && found.supersedes(entry.ended().join().status(), isNewSubmission(found, entry));
+    }
+
+    private boolean isNewSubmission(LeftoverJob found, LedgerEntry entry) {
+        return !found.isSameSubmissionAs(entry.job())
+                && !submissions.contains(found.stored().job());
     }
 
     private void keepAsLongAs(LedgerEntry entry, LeftoverJob found, Map<String, byte[]> puts) {

@@ -40,13 +40,23 @@ record LeftoverJob(
     }
 
     /**
-     * Tells whether this has the answer that a job with its id ended without, or is still owed one. Any other submission that is open is owed
+     * Tells whether this has the answer that a job with its id ended without, or is still owed one. Any open submission that is new to the catalog is owed
      * one, whatever its date: nobody has cancelled it, and it has not failed. An answer serves every submission, since all have the same files and options.
      */
-    boolean supersedes(JobRecord other, Status othersEnd) {
+    boolean supersedes(Status othersEnd, boolean isNewSubmission) {
         return confirmed
                 && othersEnd != Status.COMPLETE
-                && ending.map(own -> own.brief().status() == Status.COMPLETE).orElse(!isSameSubmissionAs(other));
+                && ending.map(own -> own.brief().status() == Status.COMPLETE).orElse(isNewSubmission);
+    }
+
+    /** Returns this as it would stand had it ended without a verdict, if it is open and keeps a complete result for that case. */
+    LeftoverJob settled() {
+        return otherEndings.stream()
+                .filter(kept -> ending.isEmpty() && kept.brief().status() == Status.COMPLETE)
+                .findFirst()
+                .map(answer ->
+                        new LeftoverJob(record, stored, ageMillis, parts, Optional.of(answer), otherEndings, confirmed))
+                .orElse(this);
     }
 
     long bytes() {

@@ -21,7 +21,11 @@ final class OtherEndings {
     private final Table<String, String, Integer> sizes = TreeBasedTable.create();
 
     /** One that is durable. */
-    record Stored(EndRecord end, String resultKey) {}
+    record Stored(byte[] record, String resultKey) {
+        EndRecord end() {
+            return EndRecord.read(record);
+        }
+    }
 
     OtherEndings(Catalog.Lead lead, CatalogFootprint footprint) {
         this.lead = lead;
@@ -44,7 +48,7 @@ final class OtherEndings {
     List<Stored> of(String job) {
         return sizes.row(job).keySet().stream()
                 .flatMap(digest -> lead.get(keyOf(JobKeys.OTHER_END, job, digest)).stream()
-                        .map(end -> new Stored(EndRecord.read(end), keyOf(JobKeys.OTHER_RESULT, job, digest))))
+                        .map(end -> new Stored(end, keyOf(JobKeys.OTHER_RESULT, job, digest))))
                 .sorted(Comparator.comparingLong(other -> other.end().endedMillis()))
                 .toList();
     }

@@ -316,10 +316,7 @@ class LeftoverImporterTest {
     void anEarlierSubmissionsResultTakesThePlaceOfAnEndingWithoutOneButNotForOtherFiles(Status status)
             throws IOException {
         for (String key : List.of("same", "edited")) {
-            LedgerEntry theirs = other.open(submission(key, 1));
-            other.jobs.end(
-                    theirs, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
-            other.await(theirs.ended());
+            complete(other, submission(key, 1));
         }
         other.pass(Duration.ofMinutes(50));
         catalog.pass(Duration.ofMinutes(50));
@@ -338,13 +335,112 @@ class LeftoverImporterTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"CANCELLED, false", "CANCELLED, true", "FAILED, false", "FAILED, true"})
+    void soDoesItIfThatEndingComesAfterTheMerge(Status status, boolean newLeader) throws IOException {
+        complete(other, submission("key", 1));
+        other.pass(Duration.ofMinutes(50));
+        JobRecord job = catalog.open(submission("key", 1)).job();
+        catalog.merge(other.asLeftover());
+        if (newLeader) {
+            catalog.takeOver();
+        }
+
+        catalog.end(catalog.open(submission("key", 1)), status, "here");
+
+        assertShowsTheResultAndKeeps(job, status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesItIfAThirdCopyHasThatEnding(boolean resultComesFirst) throws IOException {
+        complete(other, submission("key", 1));
+        JobRecord job = catalog.open(submission("key", 1)).job();
+        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
+            third.merge(catalog.asLeftover());
+            (resultComesFirst ? catalog : third).merge(other.asLeftover());
+            TestLedger cancelling = resultComesFirst ? third : catalog;
+            cancelling.end(cancelling.open(submission("key", 1)), Status.CANCELLED, "here");
+
+            catalog.merge(third.asLeftover());
+        }
+
+        assertShowsTheResultAndKeeps(job, Status.CANCELLED);
+    }
+
+    @Test
+    void soDoesItIfThatEndingComesWhileTheResultIsBeingWritten() throws IOException {
+        complete(other, submission("key", 1));
+        LedgerEntry entry = catalog.open(submission("key", 1));
+        LeftoverJob found =
+                new LeftoverJobReader(other.asLeftover()).read(entry.job().id());
+
+        boolean adopted = catalog.jobs.adopt(found);
+        catalog.end(entry, Status.CANCELLED, "here");
+        assertThat(adopted || catalog.jobs.adopt(found)).isTrue();
+        catalog.takeOver();
+
+        assertShowsTheResultAndKeeps(entry.job(), Status.CANCELLED);
+    }
+
+    private void assertShowsTheResultAndKeeps(JobRecord job, Status kept) {
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            catalog.pass(Duration.ofMinutes(25));
+            assertThat(catalog.jobs.find(job.id()).orElseThrow().ended())
+                    .isCompletedWithValueMatching(end -> end.status() == Status.COMPLETE);
+            assertThat(catalog.jobs.endings().result(job).unpack(String.class)).isEqualTo("result");
+            assertThat(catalog.jobs.endings().otherEndRecords(job))
+                    .extracting(EndRecord::status)
+                    .containsExactly(kept);
+        }
+        catalog.pass(Duration.ofMinutes(20));
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+    }
+
+    /** Each member of the other catalog has a copy, and a damaged one is merged after each start. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSubmissionThatWasMergedAlreadyDoesNotOpenAnEndedJobAgain(boolean endsBeforeTheFirstMerge) throws IOException {
+        LedgerEntry own = catalog.open(submission("key", 1));
+        other.open(submission("key", 1));
+        List<PagedTable> copies = List.of(other.asLeftover(), catalog.asLeftover());
+        if (endsBeforeTheFirstMerge) {
+            catalog.end(own, Status.CANCELLED, "first");
+        }
+        catalog.merge(other.asLeftover());
+        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
+
+        for (PagedTable copy : copies) {
+            catalog.merge(copy);
+            assertStaysCancelled(own.job());
+            catalog.takeOver();
+        }
+        catalog.pass(Duration.ofMinutes(62));
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+    }
+
+    @Test
+    void norDoesACopyThatLagsBehindItsSubmissionsEnding() throws IOException {
+        other.open(submission("both", 1));
+        PagedTable lagging = other.asLeftover();
+        JobRecord job = endInBoth();
+
+        catalog.merge(other.asLeftover());
+        catalog.merge(lagging);
+
+        assertStaysCancelled(job);
+    }
+
+    private void assertStaysCancelled(JobRecord job) {
+        assertThat(catalog.jobs.find(job.id()).orElseThrow().ended()).isCompleted();
+        assertThat(errorOf(catalog.jobs.endings().result(job))).isEqualTo("here");
+    }
+
     @Test
     void anOldResultThatTakesThePlaceOfANewCancellationDoesNotTakeThatWithIt() throws IOException {
         LedgerEntry own = catalog.open(submission("key", 1));
         other.merge(catalog.asLeftover());
-        LedgerEntry theirs = other.open(submission("key", 1));
-        other.jobs.end(theirs, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
-        other.await(theirs.ended());
+        complete(other, submission("key", 1));
         other.pass(Duration.ofMinutes(50));
         catalog.end(own, Status.CANCELLED, "here");
 
@@ -489,6 +585,12 @@ class LeftoverImporterTest {
         record[0] = 1;
         ledger.lead.write(Map.of(JobKeys.JOB + id, record), Set.of()).join();
         ledger.takeOver();
+    }
+
+    private static void complete(TestLedger ledger, Submission submission) {
+        LedgerEntry entry = ledger.open(submission);
+        ledger.jobs.end(entry, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
+        ledger.await(entry.ended());
     }
 
     private JobRecord endInBoth() {

@@ -2,6 +2,8 @@ package org.reachline.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,8 +31,17 @@ class MergeHistoryTest {
     private static final Duration RETENTION = Duration.ofSeconds(60);
     private static final Duration TICK = Duration.ofSeconds(10);
 
-    /** What a catalog owes its clients: for each ending's text, the time until which it must be had. */
-    private record Side(TestLedger ledger, Map<String, Long> owedUntil) {}
+    /**
+     * What a catalog owes its clients.
+     *
+     * @param owedUntil for each ending's text, the time until which it must be had
+     * @param joined for each job, the dates of the submissions that it has stood for in earlier merges
+     */
+    private record Side(TestLedger ledger, Map<String, Long> owedUntil, SetMultimap<String, Long> joined) {
+        Side(TestLedger ledger) {
+            this(ledger, new HashMap<>(), HashMultimap.create());
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -38,7 +49,7 @@ class MergeHistoryTest {
         SplittableRandom random = new SplittableRandom(seed);
         try (TestLedger first = TestLedger.form(root.resolve("first"), RetentionLimits.of(RETENTION));
                 TestLedger second = TestLedger.form(root.resolve("second"), RetentionLimits.of(RETENTION))) {
-            List<Side> sides = List.of(new Side(first, new HashMap<>()), new Side(second, new HashMap<>()));
+            List<Side> sides = List.of(new Side(first), new Side(second));
             for (int step = 0; step < 400; step++) {
                 int chosen = random.nextInt(2);
                 Side side = sides.get(chosen);
@@ -51,6 +62,10 @@ class MergeHistoryTest {
                     default -> sides.forEach(each -> each.ledger().pass(TICK));
                 }
                 for (Side each : sides) {
+                    each.joined().keySet().removeIf(id -> !each.ledger().holds(id));
+                    assertThat(hidingResultsIn(each.ledger()))
+                            .as("step %d", step)
+                            .isEmpty();
                     each.owedUntil().values().removeIf(time -> time <= each.ledger().monotonicMillis);
                     assertThat(each.owedUntil().keySet()).as("step %d", step).isSubsetOf(endingsIn(each.ledger()));
                 }
@@ -77,6 +92,7 @@ class MergeHistoryTest {
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
                 .toList();
+        noteSubmissions(into, into);
 
         assertThat(into.ledger().merge(from.ledger().asLeftover())).isEmpty();
 
@@ -97,9 +113,28 @@ class MergeHistoryTest {
         from.ledger().jobs.newest().filter(theirs -> !theirs.ended().isDone()).forEach(theirs -> {
             LedgerEntry now = into.ledger().jobs.find(theirs.job().id()).orElseThrow();
             if (now.ended().isDone() && now.ended().join().status() == Status.CANCELLED) {
-                assertThat(now.job().submittedMillis()).isEqualTo(theirs.job().submittedMillis());
+                assertThat(into.joined().get(theirs.job().id()))
+                        .contains(theirs.job().submittedMillis());
             }
         });
+        noteSubmissions(from, into);
+    }
+
+    private static void noteSubmissions(Side from, Side into) {
+        from.ledger()
+                .jobs
+                .newest()
+                .map(LedgerEntry::job)
+                .forEach(job -> into.joined().put(job.id(), job.submittedMillis()));
+    }
+
+    private static Stream<JobRecord> hidingResultsIn(TestLedger ledger) {
+        return ledger.jobs
+                .newest()
+                .filter(entry -> entry.ended().isDone() && entry.ended().join().status() != Status.COMPLETE)
+                .map(LedgerEntry::job)
+                .filter(job -> ledger.jobs.endings().otherEndRecords(job).stream()
+                        .anyMatch(end -> end.status() == Status.COMPLETE));
     }
 
     private static List<String> completeIn(Side side) {

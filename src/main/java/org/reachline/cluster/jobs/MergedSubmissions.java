@@ -1,0 +1,41 @@
+package org.reachline.cluster.jobs;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.reachline.catalog.Catalog;
+
+/**
+ * The submissions that merges have joined under one id. The job's ending is that of them all, so a further copy in which one is
+ * still open does not run it again. One thread uses it.
+ */
+final class MergedSubmissions {
+    private final SetMultimap<String, String> keysByJob = HashMultimap.create();
+
+    MergedSubmissions(Catalog.Lead lead) {
+        lead.sizes(JobKeys.MERGED_SUBMISSION).keySet().forEach(key -> keysByJob.put(JobKeys.jobOf(key), key));
+    }
+
+    boolean contains(JobRecord submission) {
+        return keysByJob.containsEntry(submission.id(), keyOf(submission));
+    }
+
+    /** Adds to a write that two submissions are now one job. */
+    void join(JobRecord own, JobRecord other, Map<String, byte[]> puts) {
+        for (JobRecord submission : List.of(own, other)) {
+            if (keysByJob.put(submission.id(), keyOf(submission))) {
+                puts.put(keyOf(submission), Records.write(true));
+            }
+        }
+    }
+
+    void forget(String job, Set<String> deletes) {
+        deletes.addAll(keysByJob.removeAll(job));
+    }
+
+    private static String keyOf(JobRecord submission) {
+        return JobKeys.MERGED_SUBMISSION + submission.id() + "/" + submission.submittedMillis();
+    }
+}

@@ -35,6 +35,17 @@ class CatalogFolderTest {
     }
 
     @Test
+    void aReleaseWithoutBirthmarksStopsAtTheLabel() throws IOException {
+        int lastVersionWithoutMarks = 3;
+        Copy copy = new CatalogFolder(root).create(LABEL, Seed::writeEmpty);
+
+        assertThatThrownBy(
+                        () -> ChecksummedFile.read(copy.labelFile(), lastVersionWithoutMarks, (version, _) -> version))
+                .isExactlyInstanceOf(IOException.class)
+                .hasMessageContaining("reads only up to");
+    }
+
+    @Test
     void whatAKilledProcessLeftOfACopyIsNoPartOfTheNext() throws IOException {
         Files.writeString(Files.createDirectory(root.resolve("draft")).resolve("left"), "over");
         Copy copy = new CatalogFolder(root).create(LABEL, Seed::writeEmpty);

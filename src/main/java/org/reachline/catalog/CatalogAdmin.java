@@ -121,8 +121,9 @@ public final class CatalogAdmin {
                 transport,
                 holder,
                 leftoverOf(holder, folder)
-                        .orElseThrow(() -> new IllegalArgumentException(
-                                "%s has no unused copy in %s; 'status' lists them".formatted(holder.name(), folder))));
+                        .orElseThrow(
+                                () -> new IllegalArgumentException("%s has no unmerged copy in %s; 'status' lists them"
+                                        .formatted(holder.name(), folder))));
         while (true) {
             Optional<Leftover> left = leftoverOf(holder, folder);
             if (left.isEmpty() || left.get().state() == Leftover.State.KEPT) {
@@ -151,6 +152,7 @@ public final class CatalogAdmin {
 
     private Optional<Leftover> leftoverOf(Peer holder, String folder) throws IOException {
         return LeftoverExchange.heldBy(transport, holder).stream()
+                .filter(leftover -> leftover.state() != Leftover.State.MERGED)
                 .filter(leftover -> Path.of(leftover.folder()).equals(Path.of(folder)))
                 .findAny();
     }

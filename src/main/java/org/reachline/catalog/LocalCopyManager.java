@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 final class LocalCopyManager {
     private static final Logger LOG = LoggerFactory.getLogger(LocalCopyManager.class);
 
-    private record Shelves(List<HeldCopy> current, List<HeldCopy> aside) {
+    private record Shelves(List<HeldCopy> current, List<HeldCopy> aside, List<Path> retired) {
         Stream<HeldCopy> all() {
             return Stream.concat(current.stream(), aside.stream());
         }
@@ -53,7 +54,7 @@ final class LocalCopyManager {
     private final CatalogFolder folder;
     private final Seat seat;
     private final Notebook notebook;
-    private volatile Shelves shelves = new Shelves(List.of(), List.of());
+    private volatile Shelves shelves = new Shelves(List.of(), List.of(), List.of());
 
     /** Whether the current copy was to be set aside, and the disk did not allow that. It is a leftover where it lies. */
     private volatile boolean abandoned;
@@ -106,7 +107,7 @@ final class LocalCopyManager {
             }
             aside.add(held);
         }
-        shelves = new Shelves(current, aside);
+        shelves = new Shelves(current, aside, folder.retired());
         moved = false;
     }
 
@@ -161,6 +162,11 @@ final class LocalCopyManager {
                         now.current().stream().filter(held -> abandoned || !(isOwn(held) || seat.isAdmitted())),
                         now.aside().stream())
                 .toList();
+    }
+
+    /** Lists the copies that were merged, and {@linkplain #discard not deleted}. */
+    List<Path> retired() {
+        return shelves.retired();
     }
 
     /** Tells whether a copy's label shows that it is this catalog's. */

@@ -2,6 +2,7 @@ package org.reachline.catalog;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -44,6 +45,11 @@ final class LocalLeftovers implements LeftoverCopies {
         return seat.roster().map(seat.listing()::trustIn).equals(Optional.of(Listing.Trust.PROVEN))
                 ? copies.leftovers().stream().map(HeldCopy::copy).toList()
                 : List.of();
+    }
+
+    @Override
+    public List<Path> retired() {
+        return copies.retired();
     }
 
     @Override

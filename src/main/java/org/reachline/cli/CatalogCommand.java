@@ -191,7 +191,7 @@ final class CatalogCommand {
         String holders = recovery.unheard().isEmpty() ? "a damaged or restored disk" : names(recovery.unheard());
         List<Peer> whole = recovery.sources().stream()
                 .filter(node -> recovery.leftovers().stream()
-                        .noneMatch(copy -> copy.node().equals(node.name())))
+                        .noneMatch(copy -> copy.node().equals(node.name()) && copy.state() != Leftover.State.MERGED))
                 .toList();
         if (recovery.earlier()) {
             out().println("The catalog has been recovered already.");

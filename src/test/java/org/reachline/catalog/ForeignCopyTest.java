@@ -26,8 +26,10 @@ import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.reachline.testing.KnownIssue;
 
 /** Another cluster's copy counts for nothing, even if its list of members is newer. */
 class ForeignCopyTest {
@@ -157,6 +159,29 @@ class ForeignCopyTest {
         }
     }
 
+    @Test
+    void aMergedCopyThatStaysIsListedUntilTheOperatorDeletesIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            startOnAForeignCopy(group, "worker");
+            assertThat(group.admin()
+                            .accept(
+                                    peer("worker"),
+                                    awaitForeign(group, "worker").folder()))
+                    .isEmpty();
+            group.stop("worker");
+            group.start("worker");
+
+            Path folder =
+                    Path.of(awaitListed(group, "worker", Leftover.State.MERGED).folder());
+
+            assertThat(new Copy(folder).snapshots().read().get("foreign")).isPresent();
+            Folders.deleteIfExists(folder);
+            Transport asker = group.network.join("later asker");
+            awaitTrue(() -> LeftoverExchange.ask(asker, List.of(peer("worker"))).isEmpty());
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"c, true", "worker, true", "worker, false"})
     void aDamagedLabelDoesNotMakeItThisClusters(String holder, boolean allRestart) throws IOException {
@@ -209,6 +234,27 @@ class ForeignCopyTest {
         }
     }
 
+    @Test
+    @KnownIssue(because = "nothing ties a new secret to the one before", failsWith = "the other cluster's job")
+    void inAChangeOfSecretItDoesNotPrevailEvenOnMostMembers() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            Roster foreign = foreignList(group.peers());
+            for (String name : group.except("a")) {
+                group.wipe(name);
+                CopyFiles.plant(group, name, foreign, FOREIGN);
+            }
+
+            for (String name : group.names) {
+                group.start(name, new Listing("renewed certificate", group.peers()));
+            }
+
+            assertThat(group.get("foreign")).as("the other cluster's job").isEqualTo("absent");
+        }
+    }
+
     private static void changeTheSecretBesideAForeignCopy(TestGroup group, List<String> wiped) throws IOException {
         group.put("job", "kept");
         group.awaitAllCaughtUp();
@@ -223,9 +269,13 @@ class ForeignCopyTest {
     }
 
     private static Leftover awaitForeign(TestGroup group, String holder) {
+        return awaitListed(group, holder, Leftover.State.FOREIGN);
+    }
+
+    private static Leftover awaitListed(TestGroup group, String holder, Leftover.State state) {
         Transport asker = group.network.join("asker");
         return await(() -> LeftoverExchange.ask(asker, List.of(peer(holder))).stream()
-                .filter(leftover -> leftover.state() == Leftover.State.FOREIGN)
+                .filter(leftover -> leftover.state() == state)
                 .findAny());
     }
 

@@ -28,6 +28,7 @@ public record CatalogFolder(Path folder) {
     private static final int ROSTER_VERSION = 1;
     private static final int WITNESSED_VERSION = 1;
     private static final String WITNESSED = "witness";
+    private static final String RETIRED = "merged-";
 
     /** Earlier releases named a copy after its generation, so any number is a copy's name. */
     private static final String CURRENT = "1";
@@ -96,9 +97,16 @@ public record CatalogFolder(Path folder) {
 
     /** Moves a copy to where nothing reads it again, and returns that place. */
     public Path retire(Copy copy) throws IOException {
-        Path place = Files.createDirectories(asideFolder()).resolve("merged-" + UUID.randomUUID());
+        Path place = Files.createDirectories(asideFolder()).resolve(RETIRED + UUID.randomUUID());
         takeOut(copy, place);
         return place;
+    }
+
+    public List<Path> retired() throws IOException {
+        return Folders.list(asideFolder()).stream()
+                .filter(path -> path.getFileName().toString().startsWith(RETIRED))
+                .sorted()
+                .toList();
     }
 
     /** A list that is damaged counts as lost, as on a wiped disk. */

@@ -3,10 +3,12 @@ package org.reachline.catalog.leftover;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
@@ -35,7 +37,11 @@ final class HeldLeftovers {
                 .removeIf(entry ->
                         entry.getValue().state() == Leftover.State.FOREIGN && copies.isSurelyOwn(entry.getKey()));
         present.forEach(copy -> held.computeIfAbsent(copy, _ -> waiting(copy, copies.isSurelyOwn(copy))));
-        return new LeftoverCall.Offer(self, List.copyOf(held.values()), more);
+        return new LeftoverCall.Offer(
+                self,
+                Stream.concat(held.values().stream(), copies.retired().stream().map(this::merged))
+                        .toList(),
+                more);
     }
 
     synchronized Copy copyOf(String handle) throws IOException {
@@ -81,6 +87,16 @@ final class HeldLeftovers {
             LOG.warn("Keeping the copy of the catalog in {}: {}", copy.folder(), cause);
         }
         return offer();
+    }
+
+    private Leftover merged(Path folder) {
+        return new Leftover(
+                self.name(),
+                folder.toString(),
+                "",
+                true,
+                Leftover.State.MERGED,
+                "it was not made under the present secret");
     }
 
     private Leftover waiting(Copy copy, boolean own) {

@@ -25,7 +25,11 @@ public record Leftover(String node, String folder, String handle, boolean own, S
 
         /** Nothing shows that it is this catalog's, so it is merged only if the operator accepts it. */
         @JsonProperty("foreign")
-        FOREIGN
+        FOREIGN,
+
+        /** It is merged whole, but was not made under the present secret. Only the operator deletes it, and it has no handle. */
+        @JsonProperty("merged")
+        MERGED
     }
 
     Leftover as(State newState, String newCause) {

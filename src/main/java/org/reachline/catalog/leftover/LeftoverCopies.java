@@ -1,6 +1,7 @@
 package org.reachline.catalog.leftover;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.reachline.catalog.disk.Copy;
@@ -11,6 +12,9 @@ import org.reachline.platform.transport.Peer;
 public interface LeftoverCopies {
     /** Has every copy that was set aside before this node joined its present group, and other clusters' copies. Is quick. */
     List<Copy> list() throws IOException;
+
+    /** Has the folders of the copies that were released, and are left for the operator to delete. Is quick. */
+    List<Path> retired();
 
     /** Tells whether this node has yet to set aside a copy that ran with other members, and so may hold writes that the catalog lacks. Is quick. */
     boolean isAboutToGrow();

@@ -57,6 +57,7 @@ public final class StatusReport {
             case WAITING -> "waits to be merged";
             case STUCK -> "will be tried again: " + leftover.cause();
             case KEPT -> "is kept: " + leftover.cause();
+            case MERGED -> "is merged, and stays until you delete it: " + leftover.cause();
             case FOREIGN -> "is not merged: " + leftover.cause();
         };
         return "Leftover: the copy of the catalog in %s on %s %s".formatted(leftover.folder(), leftover.node(), state);

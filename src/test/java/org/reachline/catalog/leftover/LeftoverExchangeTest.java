@@ -196,6 +196,11 @@ class LeftoverExchangeTest {
             }
 
             @Override
+            public List<Path> retired() {
+                return List.of();
+            }
+
+            @Override
             public boolean isAboutToGrow() {
                 return node.equals(HOLDER) && isSettingAside.getAsBoolean();
             }

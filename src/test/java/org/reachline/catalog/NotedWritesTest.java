@@ -63,6 +63,9 @@ class NotedWritesTest {
         group.start("a");
 
         assertThat(group.get("job")).isEqualTo("early");
+        assertThat(HistoryGaps.of(TestGroup.await(group.member("a")::lead)))
+                .as("the gaps that end all tokens")
+                .isNotEmpty();
     }
 
     @Test

@@ -6,14 +6,17 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Notebook;
+import org.reachline.catalog.protocol.RunNote;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;
 
 /** Members' processes restart, on machines that stay up, while the group has no member to spare. */
@@ -36,6 +39,24 @@ class ResumptionTest {
 
                 assertThat(group.get(name)).isEqualTo("acknowledged");
             }
+        }
+    }
+
+    @Test
+    @KnownIssue(because = "a recovery may have gone on without it meanwhile", failsWith = "counts again")
+    void oneOfThreeMayBeDownForLongWhileAnotherIsDead() throws Exception {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            awaitTickets(group);
+            group.stop("a");
+            awaitTickets(group);
+            group.stop("b");
+            Thread.sleep(Resumption.LONGEST_BREAK.plusSeconds(1));
+
+            group.start("b");
+            TestGroup.await(() -> group.standing("b"));
+            Thread.sleep(Duration.ofSeconds(5));
+
+            assertThat(group.member("b").caughtUp()).as("it counts again").isTrue();
         }
     }
 
@@ -93,12 +114,45 @@ class ResumptionTest {
         }
     }
 
+    /** A follower learns of a commit only from the leader's next call. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLastWriteSurvivesThoughItsFollowersNoteLacksTheCommit(boolean leaderLosesAll) throws IOException {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            group.put("job", "early");
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            String follower = group.except(leader).getFirst();
+            group.stop(follower);
+            group.backUp(follower);
+            group.start(follower);
+            group.awaitAllCaughtUp();
+            group.stop(group.except(leader, follower));
+            group.put("job", "acknowledged");
+            group.stop(group.runningNames());
+            Notebook notebook = notebookOf(follower);
+            notebook.load();
+            RunNote note = notebook.last().orElseThrow();
+            notebook.erase();
+            notebook.begin(note.group(), note.members(), note.term(), note.log());
+            if (leaderLosesAll) {
+                group.wipe(leader);
+            } else {
+                group.restore(follower);
+            }
+            Folders.deleteIfExists(group.memory(leader));
+
+            group.start(group.names);
+
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
     @Test
     void theNoteOfAMemberThatHearsNobodyStaysYoung() throws IOException {
         try (TestGroup group = TestGroup.keepingMemory(root, 1)) {
             group.put("job", "acknowledged");
-            Notebook notebook = new Notebook(
-                    TestGroup.memoryOf(root, "a"), "certificate", MemoryNetwork.peer("a"), root.resolve("a"));
+            Notebook notebook = notebookOf("a");
             notebook.load();
             long first = notebook.last().orElseThrow().uptimeSeconds();
 
@@ -107,6 +161,11 @@ class ResumptionTest {
                 return notebook.last().orElseThrow().uptimeSeconds() > first + 1;
             });
         }
+    }
+
+    private Notebook notebookOf(String name) {
+        return new Notebook(
+                TestGroup.memoryOf(root, name), "certificate", MemoryNetwork.peer(name), root.resolve(name));
     }
 
     private static void writeWithoutC(TestGroup group) {
@@ -130,8 +189,7 @@ class ResumptionTest {
     private void awaitTickets(TestGroup group) {
         group.awaitAllCaughtUp();
         for (String name : group.runningNames()) {
-            Notebook notebook = new Notebook(
-                    TestGroup.memoryOf(root, name), "certificate", MemoryNetwork.peer(name), root.resolve(name));
+            Notebook notebook = notebookOf(name);
             awaitTrue(() -> {
                 notebook.load();
                 return group.runningNames().stream()

@@ -19,6 +19,7 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 
 /** In each of these, the members that act see just what they would see if all were well, or if they had to wait. */
@@ -134,6 +135,33 @@ class UnavoidableLossTest {
             assertThat(await(group.member("a")::lead).get("job"))
                     .as("the majority's write")
                     .isPresent();
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a former member that is away looks like one that is gone for good",
+            failsWith = "the write that only it holds")
+    void nothingIsDeniedWhileTheHolderOfAPassedOverCopyIsAway() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("early", "acknowledged");
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            List<Peer> members = group.replace("a", "b");
+            group.stop(group.runningNames());
+            group.restore("a");
+            group.start("a");
+            group.put("job", "acknowledged");
+            group.stop("a");
+
+            group.start("b", members);
+            String whileAway = group.get("job");
+            group.start("a");
+            awaitTrue(() ->
+                    group.member("b").lead().flatMap(lead -> lead.get("job")).isPresent());
+
+            assertThat(whileAway).as("the write that only it holds").isEqualTo("acknowledged");
         }
     }
 

@@ -20,6 +20,7 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -288,6 +289,21 @@ class UnknownPastTest {
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
             assertThat(group.get("job/own")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "those releases stored only addresses, and one copy cannot outvote another",
+            failsWith = "the other cluster's job")
+    void norIsItTakenBesideOnlyOneOwnCopy() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            plantAnEarlyForeignFolder(group, "a b c");
+            group.wipe("b");
+
+            group.start(group.names);
+
+            assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
         }
     }
 

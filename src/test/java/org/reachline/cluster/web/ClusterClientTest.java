@@ -162,6 +162,20 @@ class ClusterClientTest {
     }
 
     @Test
+    void aSubmissionThatMayHaveArrivedNamesItsJob() throws IOException {
+        AtomicLong clock = new AtomicLong();
+        FakeJobs jobs = new FakeJobs();
+        jobs.acknowledge = _ -> {
+            clock.addAndGet(Duration.ofSeconds(10).toNanos());
+            return CompletableFuture.failedFuture(new UnavailableException("the leader does not answer"));
+        };
+        JobSpec job = JobSpec.of(SUBMISSION);
+        try (ClusterClient client = client(CREDENTIALS, clock::get, serve(jobs))) {
+            assertThatThrownBy(client.submit(job)::join).hasMessageContaining("reachline result " + job.id());
+        }
+    }
+
+    @Test
     void aRefusedJobHoldsUpNoOther() throws IOException {
         FakeJobs jobs = new FakeJobs();
         jobs.acknowledge = key -> key.equals("r3")

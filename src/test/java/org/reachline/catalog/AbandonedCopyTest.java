@@ -1,0 +1,58 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Notebook;
+import org.reachline.catalog.disk.Seed;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Roster;
+
+/** A member that cannot make its next copy offers the current one for a merge, where it lies. */
+class AbandonedCopyTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMergeDeletesNoCopyThatAGroupCanRunOn(boolean nextTryComesFirst, @TempDir Path root) throws IOException {
+        Listing listing = TestGroup.listing(List.of(peer("a")));
+        CopyLabel label = new CopyLabel(
+                new GroupId(1, 1), Roster.first(new Group(listing.members())).knownBy(Set.of(listing.certificate())));
+        CatalogFolder folder = new CatalogFolder(root);
+        Copy copy = folder.create(label, Seed::writeEmpty);
+        Seat seat = new Seat(listing);
+        LocalCopyManager copies =
+                new LocalCopyManager(peer("a"), folder, seat, new Notebook(Optional.empty(), "", peer("a"), root));
+        copies.load();
+        LocalLeftovers leftovers = new LocalLeftovers(copies, seat, TestGroup.QUICK.checkEvery());
+        assertThat(leftovers.list()).isEmpty();
+
+        assertThatThrownBy(() -> copies.create(label, _ -> {
+                    throw new IOException("the lender does not answer");
+                }))
+                .hasMessageContaining("lender");
+        assertThat(copies.currentOf(label.group())).isEmpty();
+        leftovers.release(copy);
+        assertThat(leftovers.list()).as("the copy that was not read").containsExactly(copy);
+
+        var _ = leftovers.open(copy);
+        if (nextTryComesFirst) {
+            var _ = copies.create(label, Seed::writeEmpty);
+        }
+        leftovers.release(copy);
+
+        assertThat(folder.current()).hasSize(nextTryComesFirst ? 1 : 0).hasSameSizeAs(folder.shelved());
+    }
+}

@@ -144,6 +144,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Whose a copy of the catalog is](whose-copy.md)
 - [Keeping results on disk, for their whole retention](catalog-on-disk.md)
 - [Whose a copy is, and how new its members are](old-members.md)
+- [Two leads on the catalog that lose nothing](two-leads-without-loss.md)
 - [Importing the jobs of a leftover copy](importing-leftovers.md)
 - [Keeping the rules' numbers with each result](rules-with-each-result.md)
 - [Tokens](tokens.md)

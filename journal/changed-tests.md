@@ -131,3 +131,25 @@ Again a model that wrote none of the changes read the changed tests. It held the
 | `MisplacedCredentialsTest.aMissingFileIsStillNamed` | Its first path now ends in `.json`. It demanded that `FOLDER/missing` be quoted, which cannot be told from [a secret behind a folder](bugs/secret-printed-as-a-name.md). |
 | `GraphReuseTest.killedBuilders…` | The flip of a bit now excludes the store's reads and writes. A look-up of stages may outlast a check that a kept graph has answered, and deleted a damaged file between the test's listing and its read. Seeds, flips and assertions are the same. |
 | `DamageTest`, the four tests that write in a new term | The set-up starts again on empty disks, at most five times, if a log lacks the value that is to be damaged. An election that takes two seconds on a loaded machine ends in a new group, whose snapshot has the value. Nothing is repeated once the damage is done, and the assertions are the same. |
+
+## The changes between 6f0eb7c1 and 2bf1a1e8
+
+Again a model that wrote none of them read these.
+
+| Weaker | What had been given up | Now |
+|---|---|---|
+| `ThreadShortageTest` | A minute without threads, for 10 s | The minute is back, and **[it hid a bug](bugs/api-deaf-after-lack-of-threads.md)**. The test is still skipped without `cc`, and keeps its heap of 1 GB. |
+| `TokensTest`, the message of a lost cluster | The new demand is right, since nothing was sent. But no test was left for the id in the message after a lost reply. | `ClusterClientTest.aSubmissionThatMayHaveArrivedNamesItsJob` |
+| `TokensTest`, restores as after a reboot | The assertions are the same, and the member knows less. But nothing showed that tokens end after a restore without a reboot. | `NotedWritesTest` demands the gap that ends them, after the recovery that such a member waits for. |
+
+| As strict | Judgement |
+|---|---|
+| `UnknownPastTest` | The old demand contradicted its marked neighbour on the same input. It now demands the wait, both remedies and the job, and the neighbour passes with more assertions. |
+| `LocalClusterTest` | Without notes, the members start as they did when the tests were written. `NotedWritesTest` has the other case. One more mode of a file is tried. |
+| `TestGroup.promptAdmin` | Recoveries did not wait before either, and members without notes cannot resume. `ResumptionTest` tries the real wait. |
+| `HeapTrialsTest`; `MisplacedCredentialsTest` in 3c3614ab | Only new tests |
+| `LeftoverExchangeTest` in 697756cb | The old case, and one more |
+| `RestoredCatalogTest`, `ClusterRunnerTest` and `UnsentComparisonTest` in d4ef8d1c | The old cases have the same inputs and assertions. The rest are new and marked. |
+
+The same model changed one demand itself, which nobody else has checked. `MergeHistoryTest` let a cancellation stand only against its own submission.
+It now also stands against [one that was merged before](bugs/second-copy-reopens-cancelled-job.md), by the test's own record.

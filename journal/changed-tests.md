@@ -138,7 +138,7 @@ Again a model that wrote none of them read these.
 
 | Weaker | What had been given up | Now |
 |---|---|---|
-| `ThreadShortageTest` | A minute without threads, for 10 s | The minute is back, and **[it hid a bug](bugs/api-deaf-after-lack-of-threads.md)**. The test is still skipped without `cc`, and keeps its heap of 1 GB. |
+| `ThreadShortageTest` | A minute without threads, for 10 s | **It hid a bug:** after the full minute, a node's API stayed silent. |
 | `TokensTest`, the message of a lost cluster | The new demand is right, since nothing was sent. But no test was left for the id in the message after a lost reply. | `ClusterClientTest.aSubmissionThatMayHaveArrivedNamesItsJob` |
 | `TokensTest`, restores as after a reboot | The assertions are the same, and the member knows less. But nothing showed that tokens end after a restore without a reboot. | `NotedWritesTest` demands the gap that ends them, after the recovery that such a member waits for. |
 
@@ -151,5 +151,10 @@ Again a model that wrote none of them read these.
 | `LeftoverExchangeTest` in 697756cb | The old case, and one more |
 | `RestoredCatalogTest`, `ClusterRunnerTest` and `UnsentComparisonTest` in d4ef8d1c | The old cases have the same inputs and assertions. The rest are new and marked. |
 
-The same model changed one demand itself, which nobody else has checked. `MergeHistoryTest` let a cancellation stand only against its own submission.
+The same model changed one demand itself. `MergeHistoryTest` let a cancellation stand only against its own submission.
 It now also stands against [one that was merged before](bugs/second-copy-reopens-cancelled-job.md), by the test's own record.
+
+A second model checked that. The old demand was wrong: it had a further copy undo a cancellation, which is a final result. But the new one was too lax in two ways.
+Any earlier merge excused a cancellation, even one that was made before that merge. And nothing demanded what the change was for.
+The test now demands an ending that was made while the job stood for that submission, and that a submission which was merged before opens no ended job. Seeds and steps are the same.
+Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merged-submission.md).

@@ -431,6 +431,27 @@ class LeftoverImporterTest {
         assertStaysCancelled(job);
     }
 
+    @Test
+    @KnownIssue(
+            because = "an open job goes by the ending of its first submission alone",
+            failsWith = "the submission that nobody has cancelled")
+    void aThirdCopysCancellationDoesNotEndASubmissionThatWasMergedBefore() throws IOException {
+        JobRecord job = catalog.open(submission("key", 1)).job();
+        other.pass(Duration.ofMinutes(1));
+        other.open(submission("key", 1));
+        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
+            third.merge(catalog.asLeftover());
+            third.end(third.open(submission("key", 1)), Status.CANCELLED, "there");
+
+            catalog.merge(other.asLeftover());
+            catalog.merge(third.asLeftover());
+        }
+
+        assertThat(catalog.jobs.find(job.id()).orElseThrow().ended())
+                .as("the submission that nobody has cancelled")
+                .isNotDone();
+    }
+
     private void assertStaysCancelled(JobRecord job) {
         assertThat(catalog.jobs.find(job.id()).orElseThrow().ended()).isCompleted();
         assertThat(errorOf(catalog.jobs.endings().result(job))).isEqualTo("here");

@@ -31,6 +31,9 @@ class MergeHistoryTest {
     private static final Duration RETENTION = Duration.ofSeconds(60);
     private static final Duration TICK = Duration.ofSeconds(10);
 
+    /** For each ending's text, the dates of the submissions that its job stood for when it ended. */
+    private final SetMultimap<String, Long> endedBy = HashMultimap.create();
+
     /**
      * What a catalog owes its clients.
      *
@@ -73,7 +76,7 @@ class MergeHistoryTest {
         }
     }
 
-    private static void end(Side side, Submission submission, boolean complete, String text) {
+    private void end(Side side, Submission submission, boolean complete, String text) {
         TestLedger ledger = side.ledger();
         LedgerEntry entry = ledger.open(submission);
         if (!entry.ended().isDone()) {
@@ -82,21 +85,34 @@ class MergeHistoryTest {
                     new JobEnding(
                             complete ? Status.COMPLETE : Status.CANCELLED, Packed.ofValue(text), Packed.ofValue(text)));
             ledger.await(entry.ended());
+            endedBy.put(text, entry.job().submittedMillis());
+            endedBy.putAll(text, side.joined().get(entry.job().id()));
             side.owedUntil().put(text, ledger.monotonicMillis + RETENTION.toMillis());
         }
     }
 
-    private static void merge(Side from, Side into) throws IOException {
+    private void merge(Side from, Side into) throws IOException {
         List<LedgerEntry> before = into.ledger()
                 .jobs
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
                 .toList();
         noteSubmissions(into, into);
+        List<String> endedForGood = from.ledger()
+                .jobs
+                .newest()
+                .map(LedgerEntry::job)
+                .filter(theirs -> into.joined().containsEntry(theirs.id(), theirs.submittedMillis()))
+                .map(JobRecord::id)
+                .filter(id -> before.stream().noneMatch(open -> open.job().id().equals(id)))
+                .toList();
 
         assertThat(into.ledger().merge(from.ledger().asLeftover())).isEmpty();
 
         into.owedUntil().putAll(from.owedUntil());
+        assertThat(endedForGood)
+                .allMatch(
+                        id -> into.ledger().jobs.find(id).orElseThrow().ended().isDone());
         for (LedgerEntry open : before) {
             assertThat(open.ended().isDone())
                     .isEqualTo(from.ledger()
@@ -113,8 +129,9 @@ class MergeHistoryTest {
         from.ledger().jobs.newest().filter(theirs -> !theirs.ended().isDone()).forEach(theirs -> {
             LedgerEntry now = into.ledger().jobs.find(theirs.job().id()).orElseThrow();
             if (now.ended().isDone() && now.ended().join().status() == Status.CANCELLED) {
-                assertThat(into.joined().get(theirs.job().id()))
-                        .contains(theirs.job().submittedMillis());
+                assertThat(endingsOf(now, into.ledger()))
+                        .anyMatch(
+                                text -> endedBy.containsEntry(text, theirs.job().submittedMillis()));
             }
         });
         noteSubmissions(from, into);
@@ -147,14 +164,19 @@ class MergeHistoryTest {
     }
 
     private static List<String> endingsIn(TestLedger ledger) {
-        JobEndings endings = ledger.jobs.endings();
         return ledger.jobs
                 .newest()
-                .flatMap(entry -> Stream.concat(
+                .flatMap(entry -> endingsOf(entry, ledger).stream())
+                .toList();
+    }
+
+    private static List<String> endingsOf(LedgerEntry entry, TestLedger ledger) {
+        JobEndings endings = ledger.jobs.endings();
+        return Stream.concat(
                         entry.ended().isDone() ? Stream.of(endings.result(entry.job())) : Stream.empty(),
                         IntStream.range(0, endings.otherEndRecords(entry.job()).size())
                                 .mapToObj(index ->
-                                        endings.otherResult(entry.job(), index).orElseThrow())))
+                                        endings.otherResult(entry.job(), index).orElseThrow()))
                 .map(result -> result.unpack(String.class))
                 .toList();
     }

@@ -21,6 +21,8 @@ import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.ReservedPorts;
 
 /** Credentials are given where a path or a name belongs. */
 @Timeout(300)
@@ -118,6 +120,40 @@ class MisplacedCredentialsTest {
                     CommandRun.of("submit", "--json", "--cluster", file, given))) {
                 assertThat(refusal(run) + run.out()).doesNotContain("horse", "staple");
             }
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "without the connection file, it is like any mistyped path",
+            failsWith = "what a local check prints")
+    void evenByACommandThatDoesNotKnowIt() {
+        CommandRun run = CommandRun.of("check", "--data", folder.resolve("data"), "correct horse battery staple")
+                .expect(2);
+
+        assertThat(run.out() + run.err()).as("what a local check prints").doesNotContain("horse");
+    }
+
+    @Test
+    void aSecretInPlaceOfAJobIsNotQuoted() throws Exception {
+        Path file = folder.resolve("cluster/cluster.json");
+        Path junit = folder.resolve("junit.xml");
+        try {
+            CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
+            String own = ClusterFile.read(file).credentials().secret();
+            for (String given : List.of(own, "./" + own, secret, key, token)) {
+                for (CommandRun run : List.of(
+                        CommandRun.of("result", given, "--cluster", file, "--junit", junit),
+                        CommandRun.of("result", given, "--cluster", file, "--json"),
+                        CommandRun.of("result", given, "--cluster", file, "--wait"),
+                        CommandRun.of("result", given, "--cluster", file, "--other-ending", 1),
+                        CommandRun.of("cancel", given, "--cluster", file))) {
+                    assertThat(refusal(run) + run.out()).doesNotContain(own, "****");
+                }
+                assertThat(Files.readString(junit)).doesNotContain(own, secret, key, token);
+            }
+        } finally {
+            CommandRun.reachline(folder, "cluster", "down", "--data", "cluster");
         }
     }
 

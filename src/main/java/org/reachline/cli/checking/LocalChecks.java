@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
@@ -19,6 +18,7 @@ import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cli.exit.CommandFailures;
+import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -99,7 +99,7 @@ final class LocalChecks implements Checks {
                 Duration spent = age.elapsed().minus(ageAtReading);
                 open.enterAlone(next -> attempt(next, spent));
             } else {
-                result.complete(UnknownNames.hiddenIn(outcome, UnaryOperator.identity()));
+                result.complete(UnknownNames.hiddenIn(outcome, CredentialForms::hiddenIn));
             }
         }
     }

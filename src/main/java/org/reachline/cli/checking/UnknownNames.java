@@ -4,7 +4,6 @@ import java.io.File;
 import java.util.function.UnaryOperator;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.cluster.CredentialForms;
 
 /** An argument that names neither a file nor a job may be a misplaced credential, which its result must not repeat. */
 final class UnknownNames {
@@ -13,10 +12,8 @@ final class UnknownNames {
     /**
      * Hides credentials in the result of an argument that has no job. A digest has a secret's form, so what exists, or ends as a model's
      * name does, keeps its name.
-     *
-     * @param masked hides the credentials that are known by more than their form
      */
-    static Result hiddenIn(Result result, UnaryOperator<String> masked) {
+    static Result hiddenIn(Result result, UnaryOperator<String> hidden) {
         File file = new File(result.model());
         if (!(result instanceof Result.Unanswered none)
                 || none.status() != Status.INVALID
@@ -24,7 +21,6 @@ final class UnknownNames {
                 || ModelFolder.MODEL_NAME.matcher(file.getName()).matches()) {
             return result;
         }
-        UnaryOperator<String> hidden = text -> masked.apply(CredentialForms.hiddenIn(text));
         return new Result.Unanswered(
                 hidden.apply(result.model()), hidden.apply(result.job()), result.status(), hidden.apply(none.error()));
     }

@@ -18,6 +18,7 @@ import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -86,9 +87,9 @@ public final class ClusterClient implements AutoCloseable {
         filter.requireNoneIn(sources);
     }
 
-    /** Hides this client's secret in a text, even one that was chosen by hand. */
+    /** Hides what has a credential's form in a text, and this client's secret even if it was chosen by hand. */
     public String masked(String text) {
-        return filter.masked(text);
+        return filter.masked(CredentialForms.hiddenIn(text));
     }
 
     /**

@@ -8,4 +8,4 @@ No case. Found by the fixer of [the bug before](breakcat3-connection-text-still-
   `--cluster` is quoted only if it exists or ends in `.json`.
 - **Tests:** `MisplacedCredentialsTest.aBareSecretInPlaceOfAModelIsNotQuoted`, which was a known issue, and `norIsASecretThatWasChosenByHand`, both seen to fail before.
 - **Cost:** A missing model whose path has a digest and no model's ending is named `[hidden]`. A missing connection file without `.json` is not named.
-- **No fix:** A secret that was chosen by hand is like any mistyped path, to a command that has not read the connection file.
+- **No fix:** A secret that was chosen by hand is like any mistyped path, to a command that has not read the connection file. `evenByACommandThatDoesNotKnowIt` is expected to fail.

@@ -132,7 +132,7 @@ Again a model that wrote none of the changes read the changed tests. It held the
 | `GraphReuseTest.killedBuilders…` | The flip of a bit now excludes the store's reads and writes. A look-up of stages may outlast a check that a kept graph has answered, and deleted a damaged file between the test's listing and its read. Seeds, flips and assertions are the same. |
 | `DamageTest`, the four tests that write in a new term | The set-up starts again on empty disks, at most five times, if a log lacks the value that is to be damaged. An election that takes two seconds on a loaded machine ends in a new group, whose snapshot has the value. Nothing is repeated once the damage is done, and the assertions are the same. |
 
-A model that did not write that change checked it. The old demand was wrong: no command can both quote `FOLDER/missing` and hide `FOLDER/SECRET` before it has read the secret.
+A model that did not write the change of `MisplacedCredentialsTest` checked it. The old demand was wrong: no command can both quote `FOLDER/missing` and hide `FOLDER/SECRET` before it has read the secret.
 The test still demands the name of a missing `.json` file, in a folder that exists and in one that does not. `aBareSecretInPlaceOfAModelIsNotQuoted` keeps its input and demands, and has more of both.
 Nothing tested `result SECRET`, which the same change mended. That now has [a test](bugs/operator6-result-prints-secret.md).
 

@@ -9,7 +9,7 @@ Four testers found 11 bugs in that commit, one of them twice, and no wrong count
 |---|---|---|
 | The audit, seed 505, `--faults 60` | 6f0eb7c1 | Every promise was kept. 37 restarts were held to the last checkpoint. |
 | The audit, seed 503 | 97468734 | The same, with 39 such restarts. The large revision now has its trace. |
-| The audit, seed 505 again, on an overloaded machine | dd11db8c | **Five breaches.** Of 74 restarts, five began from nothing, though the attempt before had committed its first checkpoint. Seed 503 had two. The [fourth checks](fourth-checks-of-0.6.0.md) found the cause. |
+| The audit, seed 505 again, on an overloaded machine | dd11db8c | **Five breaches.** Of 74 restarts, five began from nothing, though their tasks had been answered. Seed 503 had two. We first took that for the loss of first checkpoints, but [answers were lost](bugs/audit-answered-task-starts-over.md). |
 | A tester's own record of 1,340 jobs of 19 or 40 configurations, under 67 rounds of faults | 6f0eb7c1 | No lost job or wrong answer. Kept graphs were reported missing, which is fixed. |
 | The 228 cases that finish | 28569912 | 224 passed. `stress-K9` showed, two broke in their own set-up as before, and one showed [a new bug](bugs/backup-drill-bars-original.md). With its fix, 225 passed at 41ff6a87. |
 

@@ -1,13 +1,16 @@
 package org.reachline.cluster.jobs;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -25,6 +28,9 @@ public final class JobNotes {
     private static final String BEGUN = "begun";
     private static final String LAST_RESORT = "last-resort";
 
+    /** An answer up to this size takes no more room than a few checkpoints' entries, and like them may use the disks' reserve. */
+    private static final int SMALL_ANSWER_BYTES = 8 << 10;
+
     /**
      * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT} or the name of a run.
      *
@@ -33,16 +39,28 @@ public final class JobNotes {
      */
     record Note(long begunAtAgeMillis, String release, byte @Nullable [] answer) {}
 
+    /** What is held of a note in memory. Answers may be large, so they are read when they are asked for. */
+    private record Brief(long begunAtAgeMillis, boolean answered) {
+        static Brief of(Note note) {
+            return new Brief(note.begunAtAgeMillis(), note.answer() != null);
+        }
+    }
+
     private final Catalog.Lead lead;
-    private final Table<String, String, Note> notes = TreeBasedTable.create();
+    private final Table<String, String, Brief> notes = TreeBasedTable.create();
     private final Set<String> spentEarlier;
+
+    /** The runs whose answers are not yet durable. The catalog's thread takes them out. */
+    private final Multiset<String> beingAnswered = ConcurrentHashMultiset.create();
 
     public JobNotes(Catalog.Lead lead) {
         this.lead = lead;
-        lead.scan(PREFIX).forEach((key, value) -> {
+        for (String key : lead.sizes(PREFIX).keySet()) {
             int slash = key.lastIndexOf('/');
-            notes.put(key.substring(PREFIX.length(), slash), key.substring(slash + 1), Records.read(value, Note.class));
-        });
+            read(key)
+                    .ifPresent(note ->
+                            notes.put(key.substring(PREFIX.length(), slash), key.substring(slash + 1), Brief.of(note)));
+        }
         spentEarlier = new HashSet<>(notes.column(LAST_RESORT).keySet());
     }
 
@@ -58,7 +76,7 @@ public final class JobNotes {
 
     /** Returns how long ago a job of this age began, or 0. */
     public long spentMillis(String job, long ageMillis) {
-        Note begun = notes.get(job, BEGUN);
+        Brief begun = notes.get(job, BEGUN);
         return begun == null ? 0 : Math.max(0, ageMillis - begun.begunAtAgeMillis());
     }
 
@@ -87,27 +105,42 @@ public final class JobNotes {
     public Set<String> claimedRuns() {
         return notes.rowMap().values().stream()
                 .flatMap(ofJob -> ofJob.entrySet().stream())
-                .filter(note -> note.getValue().answer() == null)
+                .filter(note -> !note.getValue().answered())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
 
-    /** Keeps an answer in place of the job's claim, if it has one and the members' disks have room. */
-    public void answer(LeaderOrder.Reply reply) {
-        if (notes.contains(reply.job(), reply.run())
-                && lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + reply.cargoBytes()) {
-            put(reply.job(), reply.run(), new Note(0, Release.version(), Cbor.write(reply)));
-        } else {
-            withdraw(reply.job(), reply.run());
+    /**
+     * Keeps an answer in place of the job's claim, if it has one. Returns false if the members' disks have no room for it. The claim
+     * then stands.
+     */
+    public boolean replaceClaim(LeaderOrder.Reply reply) {
+        if (!claims(reply.job(), reply.run())) {
+            return true;
         }
+        boolean fits = reply.cargoBytes() <= SMALL_ANSWER_BYTES
+                || lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + reply.cargoBytes();
+        if (fits) {
+            beingAnswered.add(reply.run());
+            var _ = put(reply.job(), reply.run(), new Note(0, Release.version(), Cbor.write(reply)))
+                    .thenRun(() -> beingAnswered.remove(reply.run()));
+        }
+        return fits;
     }
 
-    public List<LeaderOrder.Reply> answers(String job) {
-        return notes.row(job).values().stream()
+    /** Tells whether the next leader may still find a claim to a run, where this one has put an answer. */
+    public boolean isBeingAnswered(String run) {
+        return beingAnswered.contains(run);
+    }
+
+    /** Returns the durable answer that a job was given. */
+    public Optional<LeaderOrder.Reply> answer(String job, String run) {
+        return Optional.ofNullable(notes.get(job, run))
+                .filter(Brief::answered)
+                .flatMap(_ -> read(keyOf(job, run)))
                 .filter(note -> note.release().equals(Release.version()))
-                .flatMap(note -> Stream.ofNullable(note.answer()))
-                .map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class))
-                .toList();
+                .map(Note::answer)
+                .map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class));
     }
 
     public void forget(String job) {
@@ -121,15 +154,19 @@ public final class JobNotes {
     }
 
     private void putIfAbsent(String job, String name, long ageMillis) {
-        Note known = notes.get(job, name);
-        if (known == null || known.answer() != null) {
-            put(job, name, new Note(ageMillis, Release.version(), null));
+        Brief known = notes.get(job, name);
+        if (known == null || known.answered()) {
+            var _ = put(job, name, new Note(ageMillis, Release.version(), null));
         }
     }
 
-    private void put(String job, String name, Note note) {
-        notes.put(job, name, note);
-        var _ = lead.write(Map.of(keyOf(job, name), Records.write(note)), Set.of());
+    private CompletableFuture<Void> put(String job, String name, Note note) {
+        notes.put(job, name, Brief.of(note));
+        return lead.write(Map.of(keyOf(job, name), Records.write(note)), Set.of());
+    }
+
+    private Optional<Note> read(String key) {
+        return lead.get(key).map(bytes -> Records.read(bytes, Note.class));
     }
 
     private static String keyOf(String job, String name) {

@@ -7,7 +7,7 @@ import org.reachline.cluster.protocol.LeaderOrder;
 
 /**
  * What unfinished jobs have been told, so that a job's next driver loses nothing. Past a limit no more is kept, and a task
- * that is asked for again is answered again.
+ * that is asked for again is answered again, unless the catalog has its answer.
  */
 final class KeptReplies {
     private static final long MOST_BYTES = 32 << 20;
@@ -20,13 +20,11 @@ final class KeptReplies {
         return Optional.ofNullable(replies.get(job, run));
     }
 
-    /** Tells whether it is kept. */
-    boolean keep(ScheduledJob job, LeaderOrder.Reply reply) {
+    void keep(ScheduledJob job, LeaderOrder.Reply reply) {
         if (bytes + bytesOf(reply) <= MOST_BYTES && !replies.contains(job, reply.run())) {
             bytes += bytesOf(reply);
             replies.put(job, reply.run(), reply);
         }
-        return replies.contains(job, reply.run());
     }
 
     /** Whether a job that loses its driver can be expected to lose no answer. */

@@ -26,14 +26,16 @@ final class Runs {
     private final CheckpointLedger checkpoints;
     private final JobNotes notes;
     private final KeptReplies replies;
+    private final boolean local;
     private final Map<String, AwaitedTask> byName = new LinkedHashMap<>();
     private final Set<AwaitedTask> awake = new LinkedHashSet<>();
     private final Map<String, NodeLoss> inheritedLosses = new HashMap<>();
 
-    Runs(CheckpointLedger checkpoints, JobNotes notes, KeptReplies replies) {
-        this.notes = notes;
+    Runs(Lead lead, KeptReplies replies) {
         this.replies = replies;
-        this.checkpoints = checkpoints;
+        notes = lead.notes();
+        checkpoints = lead.checkpoints();
+        local = lead.environment().isLocal();
     }
 
     Optional<AwaitedTask> find(String name) {
@@ -136,9 +138,14 @@ final class Runs {
         return task.waiters.isEmpty();
     }
 
-    /** Gives the last word to every waiter. One of them, the payer if it still waits, is credited with the work. */
+    /**
+     * Gives the last word to every waiter. One of them, the payer if it still waits, is credited with the work. The checkpoints stay
+     * until the job ends if a later leader could find that word neither in the store nor in the catalog.
+     */
     void finish(AwaitedTask task, ScheduledJob payer, TaskEnding ending) {
         ScheduledJob credited = task.waiters.contains(payer) ? payer : task.payer();
+        boolean needsNote = !local && !Planner.mayShareResults(task.spec.options());
+        boolean claimed = false;
         for (ScheduledJob job : task.waiters) {
             job.awaited.remove(task);
             job.suspicion.progressed();
@@ -146,28 +153,35 @@ final class Runs {
             job.answeredStates = LongMath.saturatedAdd(
                     job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
             LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), task.name(), ending, !job.equals(credited));
-            // The store has the other answers.
-            boolean unstored = ending instanceof TaskEnding.Answered && !Planner.mayShareResults(task.spec.options());
-            if (replies.keep(job, reply) && unstored) {
-                notes.answer(reply);
+            replies.keep(job, reply);
+            if (needsNote) {
+                claimed |= !notes.replaceClaim(reply);
             } else {
                 notes.withdraw(job.id(), task.name());
             }
             job.reply(reply);
         }
-        remove(task);
+        if (claimed) {
+            unlist(task);
+        } else {
+            remove(task);
+        }
     }
 
     /** Forgets a task that has no attempt, and its checkpoints. */
     void remove(AwaitedTask task) {
+        unlist(task);
+        checkpoints.forget(task.name());
+    }
+
+    private void unlist(AwaitedTask task) {
         byName.remove(task.name());
         awake.remove(task);
-        checkpoints.forget(task.name());
     }
 
     /** Tells whether a run's files may still be read. */
     boolean needsFiles(String name) {
-        return byName.containsKey(name) || checkpoints.runs().contains(name);
+        return byName.containsKey(name) || checkpoints.runs().contains(name) || notes.isBeingAnswered(name);
     }
 
     /** Forgets the checkpoints that an earlier leader left and that no unfinished job has waited for. */

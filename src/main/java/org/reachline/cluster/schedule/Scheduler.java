@@ -61,7 +61,7 @@ public final class Scheduler {
         this.lead = lead;
         fleet = new Fleet(lead.self(), lead.environment().isLocal());
         drivers = new Drivers(lead, fleet, replies);
-        runs = new Runs(lead.checkpoints(), lead.notes(), replies);
+        runs = new Runs(lead, replies);
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
         turns = new MethodTurns(fleet, runs, attempts);
@@ -75,12 +75,7 @@ public final class Scheduler {
                 .toList()
                 .reversed()
                 .forEach(this::add);
-        for (String id : lead.notes().jobs()) {
-            drivers.find(id)
-                    .ifPresentOrElse(
-                            job -> lead.notes().answers(id).forEach(reply -> replies.keep(job, reply)),
-                            () -> lead.notes().forget(id));
-        }
+        lead.notes().jobs().stream().filter(id -> drivers.find(id).isEmpty()).forEach(lead.notes()::forget);
         takingOver = drivers.undriven() > 0;
         if (formerNodes.up().isEmpty() && takingOver) {
             // Nothing tells how many nodes these jobs had.
@@ -375,6 +370,7 @@ public final class Scheduler {
         switch (report) {
             case Report.Ask ask ->
                 replies.find(job, ask.task().run())
+                        .or(() -> lead.notes().answer(job.id(), ask.task().run()))
                         .or(() -> overlap(job, ask.task()))
                         .ifPresentOrElse(job::reply, () -> await(job, ask.task()));
             case Report.Recall recall ->
@@ -416,6 +412,9 @@ public final class Scheduler {
 
     /** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
     private boolean takeOver(WorkerHost host, AttemptSpec spec) {
+        if (lead.notes().answer(spec.job(), spec.task().run()).isPresent()) {
+            return false;
+        }
         Optional<ScheduledJob> payer =
                 runs.find(spec.task().run()).map(AwaitedTask::payer).or(() -> drivers.find(spec.job()));
         if (payer.isEmpty() && drivers.undriven() > 0) {

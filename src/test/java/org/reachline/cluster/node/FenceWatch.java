@@ -91,8 +91,9 @@ final class FenceWatch {
             } else if (key.startsWith(NOTES)) {
                 byte[] answer = Cbor.read(Arrays.copyOfRange(value, 1, value.length), Note.class)
                         .answer();
-                if (answer != null) {
-                    notedInTerm.merge(accepting(Cbor.read(answer, LeaderOrder.Reply.class), term), term, Math::min);
+                LeaderOrder.Reply reply = answer == null ? null : Cbor.read(answer, LeaderOrder.Reply.class);
+                if (reply != null && reply.ending() instanceof TaskEnding.Answered) {
+                    notedInTerm.merge(accepting(reply, term), term, Math::min);
                 }
             }
         });

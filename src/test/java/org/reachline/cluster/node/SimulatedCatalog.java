@@ -39,6 +39,7 @@ final class SimulatedCatalog {
     final TreeMap<String, byte[]> durable = new TreeMap<>();
     private final SimulatedTime time;
     List<Peer> members;
+    long freeBytes = Long.MAX_VALUE;
     private final FenceWatch fence;
     private Term current;
 
@@ -67,6 +68,11 @@ final class SimulatedCatalog {
     /** Tells whether the process that led has died, so that there must be an election. */
     boolean vacant() {
         return current.ended.isDone();
+    }
+
+    /** Holds back the present leader's next writes. */
+    void stall(long millis) {
+        current.busyUntilMillis = time.nowMillis() + millis;
     }
 
     void crash(Peer node) {
@@ -133,7 +139,7 @@ final class SimulatedCatalog {
 
         @Override
         public long freeBytes() {
-            return Long.MAX_VALUE;
+            return freeBytes;
         }
 
         @Override

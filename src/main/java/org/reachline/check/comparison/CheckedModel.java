@@ -44,6 +44,11 @@ final class CheckedModel {
     private final ListMultimap<String, Assumption> assumptions;
     private final Map<String, AssumedNet> assumed = new HashMap<>();
     private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
+    private final Supplier<Set<String>> cycling = Suppliers.memoize(() -> warnings().stream()
+            .filter(warning -> warning.kind() == Warning.Kind.ZERO_TIME_CYCLE)
+            .flatMap(warning -> warning.subjects().stream())
+            .flatMap(subject -> Stream.ofNullable(subject.configuration()))
+            .collect(Collectors.toSet()));
 
     CheckedModel(Sources sources, Result result) {
         parsed = ModelReader.parse(sources);
@@ -81,6 +86,14 @@ final class CheckedModel {
 
     Stream<Switch> urgentFrom(int configuration) {
         return switchesFrom(configuration).filter(Switch::urgent);
+    }
+
+    /** Returns the full paths of what the switches from a configuration read. */
+    Stream<String> guardPlaces(int configuration) {
+        return switchesFrom(configuration)
+                .flatMap(change -> change.guard().places())
+                .distinct()
+                .map(place -> nets().get(configuration).places().get(place).name());
     }
 
     Stream<Switch> switchesTo(int configuration) {
@@ -152,6 +165,10 @@ final class CheckedModel {
     /** Without a verdict, any configuration may be entered. */
     Set<String> perhapsEntered() {
         return isComplete() ? surelyEntered() : indexes.keySet();
+    }
+
+    boolean mayCycleInNoTime(String configuration) {
+        return cycling.get().contains(configuration);
     }
 
     List<Warning> warnings() {

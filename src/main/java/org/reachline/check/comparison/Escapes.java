@@ -71,13 +71,29 @@ final class Escapes implements Extent {
         return new Watch(side, claim, watched, _ -> false).obligations(kind, goesOnIn, waits);
     }
 
-    /** For what a top-level property reads in one configuration. It binds wherever it asks no less. With only an {@code in}, it watches all. */
+    /** For what a top-level property reads in one configuration. It binds wherever it asks no less. With only an {@code in}, it watches all. If its paths go over switches, it also watches what opens them. */
     static Stream<Obligation> fromTopLevel(CheckedModel side, Obligation claim, ModeReadings readings) {
         int home = side.indexOf(claim.where());
         IntPredicate goesOnIn = index ->
                 readings.asksNoLess(home, index) || (claim.reads().isEmpty() && !readings.tellsApart(home, index));
-        return new Watch(side, claim, claim.reads(), index -> readings.onlyAwaitsModes(home, claim.reads(), index))
+        Collection<String> watched = claim.reads().isEmpty() || !readings.seesEverySwitch()
+                ? claim.reads()
+                : Stream.concat(claim.reads().stream(), side.guardPlaces(home)).toList();
+        return new Watch(side, claim, watched, index -> readings.onlyAwaitsModes(home, claim.reads(), index))
                 .obligations(Kind.WATCH, goesOnIn, readings.awaitsInstances());
+    }
+
+    /** For a built-in rule, which watches all instances. Only the switches that take some to where it does not bind count. */
+    static Obligation toAllowance(CheckedModel side, Obligation rule, IntPredicate binds) {
+        Watch watch = new Watch(side, rule, List.of(), _ -> false);
+        return watch.obligation(Kind.URGENCY, () -> binds.test(watch.home()) ? watch.outOf(binds) : Stream.empty());
+    }
+
+    /** For a built-in rule that any urgent switch may help to keep, if it is at risk at all. */
+    static Obligation fromRisk(CheckedModel side, Obligation rule, BooleanSupplier isAtRisk) {
+        Watch watch = new Watch(side, rule, List.of(), _ -> false);
+        return watch.obligation(
+                Kind.URGENCY, () -> isAtRisk.getAsBoolean() ? side.urgentFrom(watch.home()) : Stream.empty());
     }
 
     private record Watch(
@@ -89,11 +105,12 @@ final class Escapes implements Extent {
         /** A switch that restarts all that is wired to what is watched ends any fault with it. It can only cut a wait short. */
         Stream<Obligation> obligations(Kind outOfSight, IntPredicate goesOnIn, boolean waits) {
             return Stream.of(
-                    obligation(
-                            outOfSight,
-                            () -> waysFrom(home())
-                                    .filter(change -> !behind(change).allMatch(goesOnIn::test))),
+                    obligation(outOfSight, () -> outOf(goesOnIn)),
                     obligation(Kind.URGENCY, () -> waits ? side.urgentFrom(home()) : waysFrom(home())));
+        }
+
+        Stream<Switch> outOf(IntPredicate goesOnIn) {
+            return waysFrom(home()).filter(change -> !behind(change).allMatch(goesOnIn::test));
         }
 
         Obligation obligation(Kind kind, Supplier<Stream<Switch>> switches) {
@@ -114,9 +131,10 @@ final class Escapes implements Extent {
         /** A fault that comes later is hidden just as one whose switch opens sooner. */
         private HashCode causes() {
             Influences influences = side.influences();
+            Wiring wiring = influences.wiring(home());
             return inAnyOrder(
                     "causes",
-                    influences.histories(home(), influences.wiring(home()).ownersOf(watched)));
+                    influences.histories(home(), watched.isEmpty() ? wiring.instances() : wiring.ownersOf(watched)));
         }
 
         /** Returns the configurations to which urgent switches can take what is watched, beginning with this one. */

@@ -66,18 +66,24 @@ record ModeReadings(CheckedModel side, Claim claim) {
                 : formulas().allMatch(formula -> move.cannotMakeAtStart(true, formula));
     }
 
-    /** Whether it is a {@code leads to} whose response names more than modes. */
+    /** Whether it waits for more than modes, by a {@code leads to} or by an operator such as {@code AF}. */
     boolean awaitsInstances() {
-        return claim instanceof Claim.LeadsTo leads
-                && !(leads.response() instanceof StateFormula.Marking(var responses)
-                        && responses.stream()
-                                .allMatch(
-                                        response -> response.places().findAny().isEmpty()));
+        Stream<StateFormula> goals = claim instanceof Claim.LeadsTo leads
+                ? Stream.of(leads.response())
+                : formulas().flatMap(StateFormula::parts).filter(StateFormula.AllUntil.class::isInstance);
+        return goals.flatMap(StateFormula::parts).anyMatch(ModeReadings::readsInstances);
+    }
+
+    private static boolean readsInstances(StateFormula part) {
+        return part instanceof StateFormula.Marking(var formulas)
+                ? formulas.stream()
+                        .anyMatch(formula -> formula.places().findAny().isPresent())
+                : part instanceof StateFormula.Fires || part instanceof StateFormula.Deadlock;
     }
 
     /**
      * Whether it is a wait for modes alone, which only urgent switches can end in time, and a switch keeps no wait from beginning. That is so if the
-     * target has no instance that can influence the trigger, or reads the trigger alike and keeps the wires between those that it has.
+     * target has no instance that can influence the trigger, or reads the trigger alike and keeps every wire by which those that it has can do so.
      *
      * @param reads the full paths of what the trigger reads in the source
      */
@@ -92,8 +98,9 @@ record ModeReadings(CheckedModel side, Claim claim) {
         return Collections.disjoint(causes, to.instances())
                 || (new Move(side, source, target).cannotMake(false, leads.trigger())
                         && Sets.intersection(causes, to.instances()).stream()
-                                .allMatch(cause -> to.readBy(cause)
-                                        .containsAll(Sets.intersection(from.readBy(cause), to.instances()))));
+                                .allMatch(cause -> from.wiresFrom(cause).stream()
+                                        .filter(wire -> causes.contains(wire.reader()) && !cause.equals(wire.reader()))
+                                        .allMatch(to.wiresFrom(cause)::contains)));
     }
 
     /** Whether it says different things in two configurations even if no place holds a token, as an {@code in} makes it do. */

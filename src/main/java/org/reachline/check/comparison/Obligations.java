@@ -100,6 +100,38 @@ final class Obligations {
         return watched(claim, Stream.concat(claim.reads().stream(), senders).toList(), Kind.EVENT_WATCH, side);
     }
 
+    /** Returns what the built-in rules ask of a configuration's urgent switches, which can keep a line from showing that it stops. */
+    static Stream<Obligation> builtInWatches(CheckedModel side, String net) {
+        FindingRules rules = side.parsed.findingRules();
+        return Stream.concat(
+                Stream.of(Allowance.DEADLOCK, Allowance.NO_STANDSTILL)
+                        .map(what -> Escapes.toAllowance(
+                                side,
+                                rule(what, net),
+                                index -> !rules.allows(
+                                        what, side.nets().get(index).name()))),
+                Stream.of(Escapes.fromRisk(
+                        side,
+                        rule(Allowance.NO_TIME_LOCK, net),
+                        () -> !rules.allows(Allowance.NO_TIME_LOCK, net) && side.mayCycleInNoTime(net))));
+    }
+
+    private static Obligation rule(Allowance what, String net) {
+        boolean isDeadlock = what == Allowance.DEADLOCK;
+        return new Obligation(
+                Kind.NOT_ALLOWED,
+                isDeadlock ? "the ban on deadlocks" : what.word(),
+                digest(what.word()),
+                Extent.WHOLE,
+                net,
+                List.of(),
+                new Finding(
+                        isDeadlock ? Counterexample.Kind.DEADLOCK : Counterexample.Kind.PROPERTY,
+                        what.word(),
+                        null,
+                        net));
+    }
+
     /** Returns what some rules demand of a configuration, which their model need not have. */
     static Stream<Obligation> builtIn(FindingRules rules, String net) {
         return Stream.concat(

@@ -117,7 +117,11 @@ record UrgencyTrial(Sources revised, Result.Complete own, Map<Subject, Doubt> do
                         : Set.of(),
                 unproven.stream()
                         .sorted()
-                        .map(rule -> rule + " is not shown to hold without urgent switches")
+                        .map(rule -> rule
+                                + (rule.equals(Allowance.DEADLOCK.word())
+                                        ? " is not ruled out"
+                                        : " is not shown to hold")
+                                + " without urgent switches")
                         .toList());
     }
 }

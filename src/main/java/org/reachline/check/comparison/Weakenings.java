@@ -79,6 +79,13 @@ final class Weakenings {
                     Obligations.builtIn(old.parsed.findingRules(), name).toList(),
                     new ObligationSet(Obligations.builtIn(revised.parsed.findingRules(), name)),
                     told);
+            if (old.has(name)
+                    && revised.urgentFrom(revised.indexOf(name)).findAny().isPresent()) {
+                compare(
+                        Obligations.builtInWatches(old, name).toList(),
+                        new ObligationSet(Obligations.builtInWatches(revised, name)),
+                        told);
+            }
         }
         new NewAssumptions(old, revised).forEach(statements::put);
     }

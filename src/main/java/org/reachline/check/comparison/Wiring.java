@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.reachline.check.comparison.NetDigests.digest;
 import static org.reachline.check.comparison.NetDigests.inAnyOrder;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.SetMultimap;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
@@ -33,6 +35,12 @@ final class Wiring {
 
     private final Map<String, Part> parts = new HashMap<>();
 
+    /** By the instance that is read. */
+    private final SetMultimap<String, Wire> wires = HashMultimap.create();
+
+    /** A transition that reads an instance, with the instance that has it. */
+    record Wire(String reader, HashCode rule) {}
+
     /** Instances that signals join, in either direction and through any others. Is equal only to itself. */
     static final class Part {
         final Set<String> instances;
@@ -48,14 +56,18 @@ final class Wiring {
         this.net = net;
         net.places().forEach(place -> add(place.name(), digest("tokens " + place.tokens())));
         for (Transition transition : net.transitions()) {
-            add(transition.name(), digests.ofRule(transition));
+            HashCode rule = digests.ofRule(transition);
+            add(transition.name(), rule);
             Stream.concat(
                             transition.testedPlaces().mapToObj(this::ownerOfPlace),
                             transition.triggers().stream()
                                     .flatMap(List::stream)
                                     .map(driver -> ownerOf(
                                             net.transitions().get(driver).name())))
-                    .forEach(source -> reads.putEdge(ownerOf(transition.name()), source));
+                    .forEach(source -> {
+                        reads.putEdge(ownerOf(transition.name()), source);
+                        wires.put(source, new Wire(ownerOf(transition.name()), rule));
+                    });
         }
         for (String instance : instances()) {
             if (!parts.containsKey(instance)) {
@@ -89,6 +101,10 @@ final class Wiring {
 
     Set<String> readBy(String instance) {
         return reads.successors(instance);
+    }
+
+    Set<Wire> wiresFrom(String instance) {
+        return wires.get(instance);
     }
 
     Set<String> readBy(Switch change) {

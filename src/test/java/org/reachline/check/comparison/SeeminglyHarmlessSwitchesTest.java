@@ -16,7 +16,7 @@ import org.reachline.check.RevisionComparison.Verdict;
 /** An urgent switch hides a fault although the claim also stands where it leads. Each fault shows once nothing is urgent. */
 final class SeeminglyHarmlessSwitchesTest {
     private static final String MODULES = """
-            module Press { output condition overfull = chips >= 3  output event spilt = spill
+            module Press { output condition overfull = chips >= 3  output condition runs = busy  output event spilt = spill
               place idle = 1, busy, room = 2, chips, fresh = 1, heap
               transition start : idle[1, 1] -> busy  transition finish : busy[3, 3] -> idle
               transition shed : room -> chips on finish  transition spill : fresh -> heap when chips >= 3 }
@@ -33,6 +33,8 @@ final class SeeminglyHarmlessSwitchesTest {
             urgent switch dusk : Day -> Night when shift.over and press.idle keep all
             """;
 
+    private static final String DUSK = "urgent switch dusk : Day -> Night when shift.over and press.idle keep all\n";
+    private static final String ALARM = "property alarm : eye.seen leads to not in Day within 0";
     private static final String CATCH = "transition catch : free -> used on spilt";
 
     private static final String TRAY = """
@@ -49,9 +51,21 @@ final class SeeminglyHarmlessSwitchesTest {
                 Named.of(
                         "an invariant of a sensor that is not wired by night", EYE.formatted("invariant calm : blind")),
                 Named.of("a top-level property of it", EYE.formatted("") + "property calm : AG eye.blind"),
-                Named.of(
-                        "a wait that it begins",
-                        EYE.formatted("") + "property alarm : eye.seen leads to not in Day within 0"),
+                Named.of("a wait that it begins", EYE.formatted("") + ALARM),
+                Named.of("such a wait through a relay that is absent by night", """
+                        module Relay { input condition full  output condition closed = shut  place open = 1, shut
+                          transition close : open -> shut when full }
+                        module Eye { input condition full  place blind = 1, seen  transition see : blind -> seen when full }
+                        configuration Night extends Base { instance eye : Eye }
+                        configuration Day extends Night { instance shift : Shift  instance relay : Relay
+                          connect press.overfull -> relay.full  connect relay.closed -> eye.full }
+                        """ + DUSK + ALARM),
+                Named.of("such a wait beside another wire that stays", """
+                        module Eye { input condition full, runs  place blind = 1, seen
+                          transition see : blind -> seen when full and runs }
+                        configuration Night extends Base { instance eye : Eye  connect press.runs -> eye.runs }
+                        configuration Day extends Night { instance shift : Shift  connect press.overfull -> eye.full }
+                        """ + DUSK + ALARM),
                 Named.of(
                         "an event that may be lost by night",
                         TRAY + "configuration Night extends Day { remove shift }  allow no_event_lost in Night"),
@@ -127,6 +141,70 @@ final class SeeminglyHarmlessSwitchesTest {
                 old,
                 old.replace("busy[3, 3]", "busy[2, 2]"),
                 old.replace("property alive", "anytime transition jam : busy -> jammed  property alive"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"in Day", "in Day and lamp.lit"})
+    void anOverflowWouldOpenAForbiddenSwitch(String premise) {
+        String old = MODULES.replace("early[30, 30]", "early[5, 5]") + """
+                configuration Night extends Base { }
+                configuration Day extends Base { instance shift : Shift }
+                configuration Scrap { instance lamp : Lamp }
+                switch fail : Day -> Scrap when press.overfull
+                switch drill : Night -> Scrap
+                urgent switch dusk : Day -> Night when shift.over keep press
+                property never : AG (%s implies not EX in Scrap)
+                """.formatted(premise);
+        assertPassesAndHides(old, old.replace("busy[3, 3]", "busy[2, 2]"), old.replace("room = 2", "room = 3"));
+    }
+
+    @Test
+    void aWaitInCtlIsCutShort() {
+        String old = MODULES + """
+                configuration Night { instance lamp : Lamp }
+                configuration Day extends Base { instance shift : Shift }
+                urgent switch dusk : Day -> Night when shift.over
+                property ends : AG (press.busy implies AF not press.busy)
+                """;
+        assertPassesAndHides(
+                old, old.replace("busy[3, 3]", "busy[2, 2]"), old.replace("-> idle", "-> idle when chips < 1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deadlock", "no_standstill"})
+    void aJamMovesToAModeThatAllowsIt(String rule) {
+        String old = """
+                module Shift { place early = 1, over  transition end : early[30, 30] -> over }
+                module Press { place idle = 1, busy, room = 2, chips
+                  transition start : idle[1, 1] -> busy when chips < 3  transition finish : busy[3, 3] -> idle
+                  transition shed : room -> chips on finish }
+                configuration Day { instance press : Press  instance shift : Shift }
+                configuration Night { instance press : Press }
+                urgent switch dusk : Day -> Night when shift.over and press.busy keep press
+                allow %s in Night
+                initial Day
+                """.formatted(rule);
+        if (!rule.equals("deadlock")) {
+            old += "switch away : Day -> Day when press.chips >= 3 keep all  switch back : Night -> Night keep all";
+        }
+        String shorter = old.replace("early[30, 30]", "early[5, 5]");
+        assertPassesAndHides(old, shorter, shorter.replace("room = 2", "room = 3"));
+    }
+
+    @Test
+    void aLoopThatTakesNoTimeComesBeforeAnOverflow() {
+        String old = MODULES + """
+                module Button { place up = 1, down  anytime transition push : up -> down }
+                configuration Day extends Base { instance button : Button  invariant rule : press.chips <= 2 }
+                urgent switch reset : Day -> Day when button.down
+                """;
+        String warming =
+                old.replace("place lit = 1", "place lit = 1, cold = 1, hot  transition warm : cold[9, 9] -> hot");
+        assertPassesAndHides(
+                old,
+                warming,
+                warming.replace("-> hot", "-> hot  transition flicker : hot -> hot")
+                        .replace("room = 2", "room = 3"));
     }
 
     private void assertPassesAndHides(String old, String harmless, String hiding) {

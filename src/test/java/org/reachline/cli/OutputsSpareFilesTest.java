@@ -16,6 +16,8 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,8 @@ class OutputsSpareFilesTest {
         write("net.xml", NET);
         write("formulas.xml", "<!-- <testsuites> --><property-set/>");
         write("drawing.dot", "digraph plant { a -> b }");
+        write("boxes.dot", "digraph states {\n  node [shape=box];\n  0 [label=\"idle\"];\n}\n");
+        write("spec.aut", "des (0, 2, 2)\n(0, \"coin\", 1)\n(1, \"coffee\", 0)\n");
         write("notes.txt", " ".repeat(5000) + "notes");
         try (OutputStream packed = new GZIPOutputStream(Files.newOutputStream(folder.resolve("net.gz")))) {
             packed.write(NET.getBytes(UTF_8));
@@ -126,6 +130,20 @@ class OutputsSpareFilesTest {
         assertRefused("export @main.tnces -o @g.aut --markings @g.gz");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"aut", "dot"})
+    void aGraphWithoutEdgesAndWithALongFirstStateIsReplaced(String format) throws IOException {
+        String places = IntStream.range(0, 200)
+                .mapToObj("<place id='place%d'><initialMarking><text>1</text></initialMarking></place>"::formatted)
+                .collect(Collectors.joining());
+        write("still.pnml", NET.replace("<place id='p'/>", places));
+        run("export @still.pnml -o @g --format " + format).expect(0);
+
+        run("export @main.tnces -o @g --format " + format).expect(0);
+
+        assertThat(folder.resolve("g")).content().contains("wait 0, fire");
+    }
+
     @Test
     void aTraceTakesAnotherNameThanAForeignFileOrALink() throws IOException {
         run("check @main.tnces --traces @t").expect(1);
@@ -165,6 +183,20 @@ class OutputsSpareFilesTest {
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 Statement statement = duckDb.createStatement()) {
             statement.execute("copy (select 1 as id) to '%s/g/states/1736400000000.parquet'".formatted(folder));
+        }
+
+        assertRefused("export @main.tnces --format parquet -o @g");
+    }
+
+    @Test
+    void soDoesATableThatAnotherProgramHasRewrittenWithItsMetadata() throws IOException, SQLException {
+        run("export @main.tnces --format parquet -o @g").expect(0);
+        Path steps = folder.resolve("g/steps.parquet");
+        Path original = Files.move(steps, folder.resolve("original.parquet"));
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("copy (select *, 'mine' as note from '%s') to '%s' (kv_metadata {'reachline.graph': 'a'})"
+                    .formatted(original, steps));
         }
 
         assertRefused("export @main.tnces --format parquet -o @g");

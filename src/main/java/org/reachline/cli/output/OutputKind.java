@@ -15,7 +15,12 @@ import java.util.zip.ZipException;
 /** What a command writes into a file. Each kind is known by how it begins, and no model or other input begins like one. */
 enum OutputKind {
     JUNIT("JUnit report", "(<\\?[^>]*>\\s*|(?><!--.*?-->)\\s*)*+<testsuites?[\\s/>]"),
-    GRAPH("exported graph", "des \\(0, \\d+, \\d+\\)|digraph states \\{\\s+node \\[shape=box];"),
+    /** Other tools write the same headers, so the first edge or state counts too. A state's line may outlast the head. */
+    GRAPH(
+            "exported graph",
+            "des \\(0, 0, 1\\)\\s*\\z"
+                    + "|des \\(0, \\d+, \\d+\\)\\s+\\(\\d+, \"wait \\d+, (fire|switch) "
+                    + "|digraph states \\{\\s+node \\[shape=box];\\s+0 \\[label=\"([^\\n]*, peripheries=2];|[^\\n]{200,}\\z)"),
     MARKINGS("table of markings", "state\tconfiguration\tmarking\\b"),
     TRACE("counterexample", "\\{\\s*\"kind\"\\s*:\\s*\"(deadlock|invariant|property)\"");
 

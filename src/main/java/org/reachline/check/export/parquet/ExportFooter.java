@@ -16,15 +16,23 @@ record ExportFooter(long rows) {
     /** The key under which each file's footer has the digest of its graph. */
     static final String GRAPH_KEY = "reachline.graph";
 
+    /** How Apache Parquet for Java signs a file, in any version. */
+    private static final String WRITER = "parquet-mr ";
+
     /** The footer's length, and {@code PAR1}. */
     private static final int TAIL_BYTES = 8;
 
     /** Returns nothing for a file of any other origin, or one whose footer is damaged. */
     static Optional<ExportFooter> of(Path file) throws IOException {
-        return read(file)
-                .filter(footer -> footer.isSetKey_value_metadata()
-                        && footer.getKey_value_metadata().stream().anyMatch(entry -> GRAPH_KEY.equals(entry.getKey())))
-                .map(footer -> new ExportFooter(footer.getNum_rows()));
+        return read(file).filter(ExportFooter::isOfAnExport).map(footer -> new ExportFooter(footer.getNum_rows()));
+    }
+
+    /** A program that rewrites a table may carry the key over. It then signs as the writer, or adds keys if it uses the same library. */
+    private static boolean isOfAnExport(FileMetaData footer) {
+        return footer.isSetCreated_by()
+                && footer.getCreated_by().startsWith(WRITER)
+                && footer.getKey_value_metadataSize() == 1
+                && GRAPH_KEY.equals(footer.getKey_value_metadata().getFirst().getKey());
     }
 
     /** Whether a file has a sound footer, whoever wrote it. */

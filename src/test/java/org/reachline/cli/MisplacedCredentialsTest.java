@@ -110,6 +110,22 @@ class MisplacedCredentialsTest {
     }
 
     @Test
+    void norIsOneInPlaceOfTheFormulasOrOfAModelToTime() throws IOException {
+        Path net = Files.writeString(folder.resolve("n.pnml"), "<pnml/>");
+        Path junit = folder.resolve("junit.xml");
+        for (String given : List.of(secret, key, "./" + secret)) {
+            refusal(CommandRun.of(
+                    "check", "--data", folder.resolve("data"), "--junit", junit, net, "--formulas", given));
+            assertThat(Files.readString(junit)).contains("n.pnml").doesNotContain(secret, key);
+            for (String command : List.of("check", "submit")) {
+                refusal(CommandRun.of(
+                        command, "--json", "--cluster", folder.resolve("cluster.json"), net, "--formulas", given));
+            }
+            refusal(CommandRun.of("bench", "model", given, "--threads=1", "--memory=300m", "--no-peer"));
+        }
+    }
+
+    @Test
     void norIsASecretThatWasChosenByHand() throws IOException {
         String chosen = "correct horse/battery staple";
         Path file = Files.writeString(folder.resolve("chosen.json"), text.replace(secret, chosen));

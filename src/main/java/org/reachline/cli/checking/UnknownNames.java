@@ -4,24 +4,31 @@ import java.io.File;
 import java.util.function.UnaryOperator;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** An argument that names neither a file nor a job may be a misplaced credential, which its result must not repeat. */
 final class UnknownNames {
     private UnknownNames() {}
 
-    /**
-     * Hides credentials in the result of an argument that has no job. A digest has a secret's form, so what exists, or ends as a model's
-     * name does, keeps its name.
-     */
+    /** Hides credentials in the result of an argument that has no job, and in its error if that is of another such argument. */
     static Result hiddenIn(Result result, UnaryOperator<String> hidden) {
-        File file = new File(result.model());
-        if (!(result instanceof Result.Unanswered none)
-                || none.status() != Status.INVALID
-                || file.exists()
-                || ModelFolder.MODEL_NAME.matcher(file.getName()).matches()) {
+        if (!(result instanceof Result.Unanswered none) || none.status() != Status.INVALID) {
             return result;
         }
-        return new Result.Unanswered(
-                hidden.apply(result.model()), hidden.apply(result.job()), result.status(), hidden.apply(none.error()));
+        if (isUnknown(none.model())) {
+            return new Result.Unanswered(
+                    hidden.apply(none.model()), hidden.apply(none.job()), none.status(), hidden.apply(none.error()));
+        }
+        return ModelException.unreadableFileIn(none.error())
+                        .filter(UnknownNames::isUnknown)
+                        .isPresent()
+                ? new Result.Unanswered(none.model(), none.job(), none.status(), hidden.apply(none.error()))
+                : result;
+    }
+
+    /** A digest has a secret's form, so what exists, or ends as a model's name does, keeps its name. */
+    private static boolean isUnknown(String name) {
+        File file = new File(name);
+        return !file.exists() && !ModelFolder.MODEL_NAME.matcher(file.getName()).matches();
     }
 }

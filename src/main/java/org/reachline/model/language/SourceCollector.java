@@ -67,9 +67,8 @@ final class SourceCollector {
             // Java has put this character for such bytes, in the arguments and in the working folder's name.
             boolean garbled = e instanceof NoSuchFileException
                     && path.toAbsolutePath().toString().contains("\uFFFD");
-            throw new ModelException(
-                    path.toString(),
-                    "cannot read the file: " + reason(e) + (garbled ? ", or its full path is not UTF-8" : ""));
+            throw ModelException.unreadable(
+                    path.toString(), reason(e) + (garbled ? ", or its full path is not UTF-8" : ""));
         }
     }
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +39,7 @@ public final class ModelBench {
     public AnswerAudit run(int repeats, boolean reuse, PeerPlan plan, FaultPlan fault)
             throws IOException, InterruptedException {
         checkArgument(repeats > 0, "--repeats must be at least 1");
+        checkArgument(Files.exists(model), "%s: no such file", model);
         peers.addAll(peersOf(plan));
         for (int repeat = 0; repeat < repeats; repeat++) {
             CheckRun run;

@@ -53,10 +53,23 @@ class ResumptionTest {
             Thread.sleep(Resumption.LONGEST_BREAK.plusSeconds(1));
 
             group.start("b");
-            TestGroup.await(() -> group.standing("b"));
-            Thread.sleep(Duration.ofSeconds(5));
 
-            assertThat(group.member("b").caughtUp()).as("it counts again").isTrue();
+            assertCountsAgain(group, "b");
+        }
+    }
+
+    @Test
+    @KnownIssue(because = "neither has a witness that has run meanwhile", failsWith = "counts again")
+    void twoOfThreeMayRestartAtOnceWhileTheThirdIsDead() throws Exception {
+        try (TestGroup group = TestGroup.keepingMemory(root, 3)) {
+            awaitTickets(group);
+            group.stop("a");
+            awaitTickets(group);
+            group.stop(group.except("a"));
+
+            group.start(group.except("a"));
+
+            assertCountsAgain(group, "b");
         }
     }
 
@@ -161,6 +174,12 @@ class ResumptionTest {
                 return notebook.last().orElseThrow().uptimeSeconds() > first + 1;
             });
         }
+    }
+
+    private static void assertCountsAgain(TestGroup group, String name) throws InterruptedException {
+        TestGroup.await(() -> group.standing(name));
+        Thread.sleep(Duration.ofSeconds(5));
+        assertThat(group.member(name).caughtUp()).as("it counts again").isTrue();
     }
 
     private Notebook notebookOf(String name) {

@@ -50,9 +50,11 @@ final class FairCore implements AutoCloseable {
                 if (!core.retainAll(later)
                         && fair.stream().noneMatch(this::dropIgnoring)
                         && (fair.isEmpty() || !dropDetours(ticking))) {
-                    try (EdgePreimages preimages = sets.preimages.taking(repeated)) {
-                        return Optional.of(new WaitRetracer(task, preimages, ticking, List.of(ticking, later), passed)
-                                .retraceCycle(0));
+                    try (EdgePreimages preimages = sets.preimages.taking(repeated);
+                            Layers layers = new Layers(task)) {
+                        layers.add(new TaskSet(task, ticking::in));
+                        layers.add(new TaskSet(task, later::in));
+                        return Optional.of(new WaitRetracer(task, preimages, ticking, layers, passed).retraceCycle(0));
                     }
                 }
             }

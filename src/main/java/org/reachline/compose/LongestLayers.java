@@ -1,12 +1,11 @@
 package org.reachline.compose;
 
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.State;
+import org.reachline.property.Bisection;
 import org.reachline.property.ClaimTurn;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
@@ -20,7 +19,7 @@ final class LongestLayers implements ReachableSets.LongestStays {
     private final Forest forest;
     private final TaskSet states;
     private final MoveFilter moves;
-    private final List<TaskSet> layers = new ArrayList<>();
+    private final Layers layers;
 
     LongestLayers(ComposedSets sets, TaskSet states, MoveFilter moves) {
         this.sets = sets;
@@ -28,20 +27,23 @@ final class LongestLayers implements ReachableSets.LongestStays {
         this.moves = moves;
         task = sets.task;
         forest = task.forest;
+        layers = new Layers(task);
         try (EdgePreimages preimages = sets.preimages.taking(moves);
                 TaskSet inside = preimages.waitingFrom(states)) {
             for (TaskSet last = inside; !last.isEmpty(); last = layers.getLast()) {
                 ClaimTurn.payForUnitOfTime(this::close);
                 TaskSet shorter = last;
-                layers.add(new TaskSet(task, mode -> preimages.unitBefore(mode, shorter.in(mode), shorter.in(mode))));
-                preimages.closeUnderActions(layers.getLast(), shorter, states);
+                TaskSet layer =
+                        new TaskSet(task, mode -> preimages.unitBefore(mode, shorter.in(mode), shorter.in(mode)));
+                preimages.closeUnderActions(layer, shorter, states);
+                layers.add(layer);
             }
         }
     }
 
     @Override
     public long longest(int subset) {
-        return layersWith(layer -> layer.meets(sets.get(subset)));
+        return layersWith(index -> layers.get(index).meets(sets.get(subset)));
     }
 
     @Override
@@ -59,12 +61,15 @@ final class LongestLayers implements ReachableSets.LongestStays {
     @Override
     public long[] from(List<State> asked) {
         return asked.stream()
-                .mapToLong(state -> states.contains(state) ? layersWith(layer -> layer.contains(state)) : 0)
+                .mapToLong(state -> states.contains(state)
+                        ? layersWith(index -> layers.contains(index, set -> set.contains(state)))
+                        : 0)
                 .toArray();
     }
 
     @Override
     public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
+        forest.tidy();
         TaskSet all = sets.preimages.states;
         return sets.paths.anyCandidate(
                         source,
@@ -77,11 +82,11 @@ final class LongestLayers implements ReachableSets.LongestStays {
 
     @Override
     public void close() {
-        layers.forEach(TaskSet::close);
+        layers.close();
     }
 
     /** Each layer lies within those before it, so those that pass the test come first. */
-    private int layersWith(Predicate<TaskSet> test) {
-        return -1 - Collections.binarySearch(Lists.transform(layers, layer -> test.test(layer) ? -1 : 1), 0);
+    private int layersWith(IntPredicate test) {
+        return (int) Bisection.largest(0, layers.size(), count -> test.test((int) count - 1));
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,7 +24,7 @@ final class ShortestLayers implements ReachableSets.Stays {
     private final EdgePreimages preimages;
     private final TaskSet inside;
     private final TaskSet outside;
-    private final List<TaskSet> layers = new ArrayList<>();
+    private final Layers layers;
     private boolean complete;
 
     /** Only a move into {@code ends} counts as leaving the set. */
@@ -35,6 +34,7 @@ final class ShortestLayers implements ReachableSets.Stays {
         this.moves = moves;
         task = sets.task;
         forest = task.forest;
+        layers = new Layers(task);
         preimages = sets.preimages.taking(moves);
         inside = preimages.waitingFrom(states);
         outside = new TaskSet(task, mode -> forest.difference(ends.in(mode), states.in(mode)));
@@ -42,8 +42,8 @@ final class ShortestLayers implements ReachableSets.Stays {
     }
 
     private void add(TaskSet layer) {
-        layers.add(layer);
         preimages.closeUnderActions(layer, inside, states);
+        layers.add(layer);
     }
 
     @Override
@@ -74,7 +74,7 @@ final class ShortestLayers implements ReachableSets.Stays {
 
     private long from(State state) {
         return IntStream.range(0, layers.size())
-                .filter(time -> layers.get(time).contains(state))
+                .filter(time -> layers.contains(time, set -> set.contains(state)))
                 .asLongStream()
                 .findFirst()
                 .orElse(TOO_LONG);
@@ -82,6 +82,7 @@ final class ShortestLayers implements ReachableSets.Stays {
 
     @Override
     public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
+        forest.tidy();
         return sets.paths.anyCandidate(
                         source,
                         moves,
@@ -97,7 +98,7 @@ final class ShortestLayers implements ReachableSets.Stays {
 
     @Override
     public void close() {
-        layers.forEach(TaskSet::close);
+        layers.close();
         states.close();
         inside.close();
         outside.close();

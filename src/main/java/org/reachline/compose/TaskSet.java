@@ -64,6 +64,11 @@ final class TaskSet implements AutoCloseable {
         return new TaskSet(task, mode -> task.forest.intersection(in(mode), other.in(mode)));
     }
 
+    /** Returns a new set. */
+    TaskSet without(TaskSet other) {
+        return new TaskSet(task, mode -> task.forest.difference(in(mode), other.in(mode)));
+    }
+
     /** Returns whether it shrank. */
     boolean retainAll(TaskSet other) {
         boolean shrank = false;
@@ -96,6 +101,11 @@ final class TaskSet implements AutoCloseable {
 
     BigInteger size() {
         return roots.stream().map(root -> task.counter.size(root.get())).reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    /** See {@link Forest#cells}. */
+    long cells() {
+        return roots.stream().mapToLong(root -> task.forest.cells(root.get())).sum();
     }
 
     boolean meets(TaskSet other) {

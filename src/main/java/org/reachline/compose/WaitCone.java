@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
 
@@ -10,12 +8,13 @@ final class WaitCone implements AutoCloseable {
     private final SymbolicTask task;
     private final WaitingMoves going;
     private final TaskSet starts;
-    private final List<TaskSet> layers = new ArrayList<>();
+    private final Layers layers;
 
     WaitCone(SymbolicTask task, WaitingMoves going, TaskSet starts) {
         this.task = task;
         this.going = going;
         this.starts = starts;
+        layers = new Layers(task);
         layers.add(going.atOnce(starts));
     }
 
@@ -37,8 +36,11 @@ final class WaitCone implements AutoCloseable {
     private boolean grow() {
         TaskSet last = moments();
         try (TaskSet later = going.afterOneUnit(last)) {
-            return !last.containsAll(later)
-                    && layers.add(new TaskSet(task, mode -> task.forest.union(last.in(mode), later.in(mode))));
+            if (last.containsAll(later)) {
+                return false;
+            }
+            layers.add(new TaskSet(task, mode -> task.forest.union(last.in(mode), later.in(mode))));
+            return true;
         }
     }
 
@@ -57,15 +59,11 @@ final class WaitCone implements AutoCloseable {
 
     /** Adds the moments of a quickest way to one of the cone's to a set. */
     void retrace(Visit end, EdgePreimages preimages, TaskSet passed) {
-        int first = 0;
-        while (!layers.get(first).contains(end)) {
-            first++;
-        }
-        new WaitRetracer(task, preimages, starts, layers, passed).retrace(end, first);
+        new WaitRetracer(task, preimages, starts, layers, passed).retrace(end, layers.firstWith(end, 0));
     }
 
     @Override
     public void close() {
-        layers.forEach(TaskSet::close);
+        layers.close();
     }
 }

@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.property.ClaimTurn;
 
@@ -22,7 +20,7 @@ final class WaitLayers implements AutoCloseable {
     private final TaskSet starts;
     private final WaitingMoves going;
     private final EdgePreimages preimages;
-    private final List<TaskSet> layers = new ArrayList<>();
+    private final Layers layers;
     private boolean rests;
 
     /** The index of a layer whose moments all come again in later ones, so that each lies on or after a cycle. */
@@ -36,10 +34,10 @@ final class WaitLayers implements AutoCloseable {
         this.preimages = preimages;
         task = sets.task;
         forest = task.forest;
+        layers = new Layers(task);
         int anchor = 0;
         try (TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
-            layers.add(going.atOnce(starts));
-            while (!layers.getLast().isEmpty() && !mayLast()) {
+            for (boolean goesOn = addUnlessEmpty(going.atOnce(starts)); goesOn; ) {
                 ClaimTurn.payForUnitOfTime(this::close);
                 TaskSet last = layers.getLast();
                 int index = layers.size() - 1;
@@ -51,14 +49,18 @@ final class WaitLayers implements AutoCloseable {
                     anchor = index;
                     task.modes.forEach(mode -> unseen.root(mode).set(last.in(mode)));
                 }
-                if (!mayLast()) {
-                    layers.add(going.afterOneUnit(last));
-                }
+                goesOn = !mayLast() && addUnlessEmpty(going.afterOneUnit(last));
             }
         }
-        if (!mayLast()) {
-            layers.removeLast().close();
+    }
+
+    private boolean addUnlessEmpty(TaskSet layer) {
+        if (layer.isEmpty()) {
+            layer.close();
+            return false;
         }
+        layers.add(layer);
+        return true;
     }
 
     boolean mayLast() {
@@ -93,7 +95,7 @@ final class WaitLayers implements AutoCloseable {
                 task.modes.forEach(
                         mode -> leading.root(mode).set(preimages.unitBefore(mode, earlier.in(mode), leading.in(mode))));
             }
-            preimages.closeUnderActions(leading, layers.getFirst(), preimages.states);
+            preimages.closeUnderActions(leading, layers.get(0), preimages.states);
             return new TaskSet(task, mode -> forest.intersection(starts.in(mode), leading.in(mode)));
         }
     }
@@ -118,6 +120,6 @@ final class WaitLayers implements AutoCloseable {
 
     @Override
     public void close() {
-        layers.forEach(TaskSet::close);
+        layers.close();
     }
 }

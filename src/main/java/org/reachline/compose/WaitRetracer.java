@@ -1,7 +1,6 @@
 package org.reachline.compose;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
@@ -11,17 +10,13 @@ import org.reachline.compose.diagram.Forest;
  * Goes back through {@link WaitLayers} from one moment to where its wait began, and adds the moments on the way to a set. It
  * keeps to a single moment at each unit of time, so the set stays small.
  */
-record WaitRetracer(SymbolicTask task, EdgePreimages preimages, TaskSet starts, List<TaskSet> layers, TaskSet passed) {
+record WaitRetracer(SymbolicTask task, EdgePreimages preimages, TaskSet starts, Layers layers, TaskSet passed) {
     /** Goes back round a cycle, and returns one of its moments in the layer at {@code index}. Each of that layer's is in a later one too. */
     Visit retraceCycle(int index) {
         Set<Visit> seen = new HashSet<>();
         Visit moment = any(layers.get(index)::in).orElseThrow();
         while (seen.add(moment)) {
-            int later = index + 1;
-            while (!layers.get(later).contains(moment)) {
-                later++;
-            }
-            for (; later > index; later--) {
+            for (int later = layers.firstWith(moment, index + 1); later > index; later--) {
                 moment = unitBefore(moment, later);
             }
         }

@@ -3,11 +3,11 @@ package org.reachline.property;
 import java.util.function.LongPredicate;
 
 /** Finds where a test that holds for all numbers up to one stops holding. */
-final class Bisection {
+public final class Bisection {
     private Bisection() {}
 
     /** Returns the largest number up to {@code most} that passes. {@code first} does. It doubles its stride, and then halves it. */
-    static long largest(long first, long most, LongPredicate passes) {
+    public static long largest(long first, long most, LongPredicate passes) {
         long reached = first;
         long stride = 1;
         while (stride <= most - reached && passes.test(reached + stride)) {

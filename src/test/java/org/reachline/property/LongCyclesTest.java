@@ -27,7 +27,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Dice;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Batches with a retry for each piece, and loops with a long period. For a long run, set {@code -Dreachline.seeds=COUNT}. */
@@ -99,9 +98,6 @@ final class LongCyclesTest {
 
     /** The line has 6,004 states. */
     @Test
-    @KnownIssue(
-            because = "a composition holds all waiting states for each unit of a wait",
-            failsWith = "out of memory: the limit")
     void aLongWaitIsComposedInLittleMemory() {
         Task task = task("""
                 module Oven { place baking = 1, done, ready = 1, reading
@@ -111,6 +107,55 @@ final class LongCyclesTest {
         Composer composer = new Composer(Store.NONE, new MemoryPool(32 << 20));
 
         assertThat(composer.compose(task, _ -> {}).outcome().verdicts()).allMatch(Verdict::holds);
+    }
+
+    /** Without a retry, no steps go round in no time. */
+    @Test
+    void soIsOneThatIsFollowedForwardsWithTheTracesThatBreakItsBounds() {
+        Task task = task("""
+                module Oven { place cold = 1, baking, done, ready = 1, reading
+                  transition light : cold[1, inf] -> baking  transition finish : baking[3000, inf] -> done
+                  transition poll : ready[1, inf] -> reading  transition good : reading -> ready }
+                configuration Line { instance o : Oven }
+                property late : o.baking leads to o.done within 2999  property early : o.light leads to o.done after 3001
+                """);
+        Composer composer = new Composer(Store.NONE, new MemoryPool(32 << 20));
+
+        List<Verdict> verdicts = composer.compose(task, _ -> {}).outcome().verdicts();
+
+        assertThat(verdicts).noneMatch(Verdict::holds);
+        assertThat(verdicts)
+                .allSatisfy(
+                        verdict -> assertThat(verdict.trace().moves().size()).isGreaterThan(3000));
+        assertThat(verdicts.getFirst().value()).isEqualTo(3000);
+        assertThat(verdicts.getLast().least()).isEqualTo(3000);
+    }
+
+    @Test
+    void waitsOfHundredsOfUnitsHaveTheVerdictsOfTheDefinitions() {
+        for (int seed = 0; seed < Integer.getInteger("reachline.seeds", 20); seed++) {
+            Dice dice = new Dice(seed);
+            assertRightByAllMethods(task("""
+                    module Oven { place cold = 1, baking, done, ready = 1, reading
+                      transition light : cold[1, inf] -> baking  transition finish : baking[%d, inf] -> done
+                      transition poll : ready[%d, inf] -> reading  transition good : reading -> ready  %s }
+                    configuration Line { instance o : Oven }  %s
+                    property late : o.baking leads to o.done within %d  property early : o.light leads to o.done after %d
+                    """.formatted(
+                            dice.between(130, 500),
+                            dice.between(1, 3),
+                            dice.of(List.of(
+                                    "",
+                                    "transition retry : reading -> reading  fair good",
+                                    "transition again : done[3, inf] -> cold",
+                                    "transition anew : baking[129, inf] + reading -> baking + ready")),
+                            dice.of(
+                                    List.of(
+                                            "",
+                                            "configuration Other extends Line {} initial Line switch there : Line -> Other when o.reading keep all")),
+                            dice.between(100, 500),
+                            dice.between(100, 500))));
+        }
     }
 
     private static long pollsToCompose(int batch) {

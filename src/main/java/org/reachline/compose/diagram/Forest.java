@@ -3,6 +3,8 @@ package org.reachline.compose.diagram;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -116,6 +118,24 @@ public final class Forest {
             node = nodes.childAt(node, value);
         }
         return node == UNIT;
+    }
+
+    /** Returns the room that a set would take alone: a cell for each node and each edge. */
+    public long cells(int set) {
+        return set == EMPTY ? 0 : unseenCells(set, new IntOpenHashSet());
+    }
+
+    private long unseenCells(int node, IntSet seen) {
+        if (node == UNIT || !seen.add(node)) {
+            return 0;
+        }
+        int width = nodes.width(node);
+        meter.spend(1 + width);
+        long cells = 1L + width;
+        for (int edge = 0; edge < width; edge++) {
+            cells += unseenCells(nodes.child(node, edge), seen);
+        }
+        return cells;
     }
 
     public int union(int left, int right) {

@@ -162,3 +162,5 @@ A second model checked that. The old demand was wrong: it had a further copy und
 Any earlier merge excused a cancellation, even one that was made before that merge. And nothing demanded what the change was for.
 The test now demands an ending that was made while the job stood for that submission, and that a submission which was merged before opens no ended job. Seeds and steps are the same.
 Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merged-submission.md).
+| `JudgingMemoryTest` | Its property that lacked memory was a long wait, which now fits. It is now a sum of 40 different loads, in the same memory. The test keeps its assertions, and also demands that the slow claims gave way. |
+| Two tests of `CrowdedPathsTest` | They demanded that a claim without its trace names no configuration. They now demand the right one. |

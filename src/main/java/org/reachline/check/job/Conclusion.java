@@ -236,7 +236,8 @@ final class Conclusion {
             }
         }
         TraceRoom room = new TraceRoom();
-        OwnProperties ownProperties = new OwnProperties(parsed.model(), judged, own, room);
+        OwnProperties ownProperties = new OwnProperties(
+                parsed.model(), judged, own, agenda.endsOfTraces(answers, exchanged.verdicts()), room);
         Supplier<List<PropertyResult>> losses = lostEvents.failures(room);
         return new Verdicts(parsed, answers, agenda.counterexamples(found, room), ownProperties)
                 .result(

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -41,14 +42,26 @@ final class OwnProperties {
     /** The traces that were found. */
     private final IdentityHashMap<Property, Trace> traces = new IdentityHashMap<>();
 
-    /** Takes a verdict for each property, in the model's terms, and asks for room for their traces. */
-    OwnProperties(Model model, List<Property> properties, List<Verdict> verdicts, TraceRoom room) {
+    private final IdentityHashMap<Property, Integer> knownEnds = new IdentityHashMap<>();
+
+    /**
+     * Takes a verdict for each property, in the model's terms, and asks for room for their traces.
+     *
+     * @param ends the configurations in which some of the traces end, by the index of their properties
+     */
+    OwnProperties(
+            Model model,
+            List<Property> properties,
+            List<Verdict> verdicts,
+            Map<Integer, Integer> ends,
+            TraceRoom room) {
         checkState(verdicts.size() == properties.size(), "a property has not been judged");
         this.verdicts = verdicts;
         this.room = room;
         this.model = model;
         this.properties = properties;
         interpreter = new Interpreter(model);
+        ends.forEach((index, end) -> knownEnds.put(properties.get(index), end));
         jams = new Jams(interpreter);
         Streams.forEachPair(properties.stream(), verdicts.stream(), (property, verdict) -> {
             if (verdict.trace() != null && verdict.trace().path() == Witness.Path.WHOLE) {
@@ -139,8 +152,10 @@ final class OwnProperties {
 
     /** Returns where a trace that is not known must end, or null. That of a local property may leave its configuration. */
     private @Nullable String onlyPossibleEnd(Property property) {
-        if (model.configurations().size() == 1) {
-            return model.configurations().getFirst().name();
+        if (knownEnds.containsKey(property) || model.configurations().size() == 1) {
+            return model.configurations()
+                    .get(knownEnds.getOrDefault(property, 0))
+                    .name();
         }
         return property.name().equals(Allowance.FAIR_PATH_EXISTS.word()) ? property.configuration() : null;
     }

@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import java.math.BigInteger;
@@ -28,7 +29,6 @@ import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
-import org.reachline.states.markings.PartialFormulas;
 
 /**
  * Puts a model's claims to its parts, and joins their verdicts. Immutable.
@@ -203,6 +203,25 @@ final class PartClaims {
         return Maps.transformValues(verdicts, verdict -> fromInitialState(verdict, lastExits));
     }
 
+    /** Returns, by the index of its claim, the configuration in which each trace of {@link #join} ends, where that needs no route to be known. */
+    Map<Integer, Integer> endsOfTraces(List<PartAnswer> answers, Map<Integer, Verdict> exchanged) {
+        Map<Integer, Integer> ends = new HashMap<>();
+        for (PartAnswer answer : answers) {
+            List<Integer> within = answer.part().configurations();
+            Streams.forEachPair(
+                    asTheyAre(within).stream(),
+                    answer.verdicts().stream(),
+                    (index, verdict) -> TraceEnd.of(model, claims.get(index), verdict, within)
+                            .ifPresent(end -> ends.putIfAbsent(index, end)));
+        }
+        List<Integer> all =
+                IntStream.range(0, model.configurations().size()).boxed().toList();
+        Maps.filterKeys(exchanged, exchanges::containsKey)
+                .forEach((index, verdict) ->
+                        TraceEnd.of(model, claims.get(index), verdict, all).ifPresent(end -> ends.put(index, end)));
+        return ends;
+    }
+
     /** Returns the entries whose routes {@link #join} puts before its traces. */
     List<Integer> entriesOfTraces(List<PartAnswer> answers, Map<Integer, Verdict> exchanged) {
         Stream<Verdict> direct = answers.stream()
@@ -262,9 +281,6 @@ final class PartClaims {
 
     private static boolean countsNothing(Claim claim) {
         return claim instanceof Claim.Count(StateFormula.Marking marking, ClaimScope _)
-                && marking.formulas().stream()
-                        .map(formula -> PartialFormulas.fill(formula, Map.of(), _ -> false)
-                                .formula())
-                        .allMatch(PartialFormulas.NEVER::equals);
+                && marking.formulas().stream().noneMatch(TraceEnd::mayHold);
     }
 }

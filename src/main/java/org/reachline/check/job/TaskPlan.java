@@ -176,6 +176,11 @@ final class TaskPlan {
                 : withClaims.claims.undecided();
     }
 
+    /** See {@link PartClaims#endsOfTraces}. */
+    Map<Integer, Integer> endsOfTraces(List<PartAnswer> cover, Map<Integer, Verdict> exchanged) {
+        return withClaims == null ? claims.endsOfTraces(cover, exchanged) : Map.of();
+    }
+
     /** Returns the same verdicts, with traces that begin in the initial state. */
     Map<Integer, Verdict> routed(Map<Integer, Verdict> verdicts) {
         return claims.routed(verdicts, confirmations::routesTo);

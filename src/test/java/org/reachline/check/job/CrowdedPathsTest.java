@@ -3,7 +3,9 @@ package org.reachline.check.job;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,7 @@ import org.reachline.check.ScriptedRunner;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
 import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
@@ -83,30 +86,59 @@ final class CrowdedPathsTest {
     }
 
     @Test
-    void aQueryWithoutItsTraceNamesNoConfiguration() {
+    void aQueryNamesTheRightConfigurationWithoutItsTrace() {
         Counterexample witness = witnessOf(Models.sources(TOO_FAR.formatted("")).withQuery("in C"));
 
         assertThat(witness.traceLeftOut()).isNotNull();
-        assertThat(witness.configuration()).isNull();
+        assertThat(witness.configuration()).isEqualTo("C");
     }
 
     @Test
-    @KnownIssue(because = "a verdict knows its configuration only from its trace", failsWith = "the configuration")
-    void aQueryNamesTheRightConfigurationWithoutItsTrace() {
-        assertThat(witnessOf(Models.sources(TOO_FAR.formatted("")).withQuery("in C"))
-                        .configuration())
-                .as("the configuration")
-                .isEqualTo("C");
-    }
-
-    @Test
-    void norDoesAProperty() {
+    void soDoesAProperty() {
         Counterexample whole = witnessOf(Models.sources(TOO_FAR.formatted("") + "property never : AG not in C"));
         Counterexample local = witnessOf(Models.sources(TOO_FAR.formatted("property some : AG o.todo")));
 
-        assertThat(whole.configuration()).isNull();
-        assertThat(local.configuration()).isNull();
+        assertThat(List.of(whole, local))
+                .allMatch(witness -> witness.traceLeftOut() != null)
+                .extracting(Counterexample::configuration)
+                .containsOnly("C");
+        assertThat(whole.site()).isNull();
         assertThat(local.site()).isEqualTo("C");
+    }
+
+    @Test
+    void soDoesAQueryWhoseTaskGivesNoPathIfOnlyOneConfigurationCanMatch() {
+        assertThat(endWithoutPaths("in B and o.made")).isEqualTo("B");
+        assertThat(endWithoutPaths("o.made == 2")).isNotEqualTo("A");
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a task's verdict knows its configuration only from its trace",
+            failsWith = "the configuration")
+    void andIfOnlyTheStatesTellWhichDoes() {
+        assertThat(endWithoutPaths("o.made == 2")).as("the configuration").isEqualTo("B");
+    }
+
+    private static String endWithoutPaths(String query) {
+        Sources sources = Models.sources("""
+                module Order { place todo = 2, made  transition make : todo[1, inf] -> made }
+                configuration A { instance o : Order }  configuration B extends A {}  initial A
+                urgent switch next : A -> B when o.made keep all
+                """);
+        ScriptedRunner runner = new ScriptedRunner(0, task -> {
+            Outcome whole = ExchangedClaimsTest.judged(task);
+            return new Outcome(
+                    true,
+                    whole.shares(),
+                    whole.witnesses(),
+                    whole.work(),
+                    Lists.transform(
+                            whole.verdicts(), verdict -> verdict.trace() == null ? verdict : verdict.withoutMoves()),
+                    whole.knowsTimeLocks());
+        });
+        Result.Complete result = (Result.Complete) check(sources.withQuery(query), CheckOptions.DEFAULT, runner);
+        return requireNonNull(result.properties().getLast().counterexample()).configuration();
     }
 
     private static Counterexample witnessOf(Sources sources) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -25,7 +26,7 @@ final class OwnPropertiesInterruptionTest {
         Verdict failing =
                 new Verdict(false, null, new Verdict.Trace(0, List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
         Supplier<List<PropertyResult>> worded = () -> new OwnProperties(
-                        parsed.model(), parsed.properties(), Collections.nCopies(3, failing), new TraceRoom())
+                        parsed.model(), parsed.properties(), Collections.nCopies(3, failing), Map.of(), new TraceRoom())
                 .results(Set.of());
 
         assertThat(worded.get())
@@ -67,6 +68,7 @@ final class OwnPropertiesInterruptionTest {
                                             .filter(property -> property.name().equals("p"))
                                             .toList(),
                                     List.of(failing),
+                                    Map.of(),
                                     new TraceRoom())
                             .results(Set.of()));
 

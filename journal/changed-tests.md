@@ -164,3 +164,5 @@ The test now demands an ending that was made while the job stood for that submis
 Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merged-submission.md).
 | `JudgingMemoryTest` | Its property that lacked memory was a long wait, which now fits. It is now a sum of 40 different loads, in the same memory. The test keeps its assertions, and also demands that the slow claims gave way. |
 | Two tests of `CrowdedPathsTest` | They demanded that a claim without its trace names no configuration. They now demand the right one. |
+
+A second reader, a model, took out the judging of claims that wait, and saw both tests of the new `JudgingMemoryTest` fail.

@@ -14,3 +14,5 @@ A known issue. Its finder and its fixer are models.
 **Cost.** Two differences for each unit past the 128th. A wait that soon ran out of memory now runs to its end.
 
 **Left.** The time is still in the square. With a retry and two failing bounds, 32 MB are still too few for that line: a collection had no room to lengthen a page of 4 MB.
+
+**Second reader.** The seeded test passed on 150 seeds, and composition agreed with the oracle on 385 random models.

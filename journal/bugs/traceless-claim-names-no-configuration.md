@@ -10,3 +10,5 @@ A known issue. Its finder and its fixer are models.
 
 **Still open.** If the task itself gives no path, and the form allows several configurations, none is named (`andIfOnlyTheStatesTellWhichDoes`). That needs a further field in every stored verdict,
 and a loop or a late response has no end until its trace is built. It was not tried.
+
+**Second reader.** In the tests of jobs, the configuration that `TraceEnd` gives was that of the replayed trace in all 4,699 cases. The one from the form alone was that of the last piece in all 141.

@@ -131,6 +131,8 @@ Again a model that wrote none of the changes read the changed tests. It held the
 | `MisplacedCredentialsTest.aMissingFileIsStillNamed` | Its first path now ends in `.json`. It demanded that `FOLDER/missing` be quoted, which cannot be told from [a secret behind a folder](bugs/secret-printed-as-a-name.md). |
 | `GraphReuseTest.killedBuilders…` | The flip of a bit now excludes the store's reads and writes. A look-up of stages may outlast a check that a kept graph has answered, and deleted a damaged file between the test's listing and its read. Seeds, flips and assertions are the same. |
 | `DamageTest`, the four tests that write in a new term | The set-up starts again on empty disks, at most five times, if a log lacks the value that is to be damaged. An election that takes two seconds on a loaded machine ends in a new group, whose snapshot has the value. Nothing is repeated once the damage is done, and the assertions are the same. |
+| `JudgingMemoryTest` | Its property that lacked memory was a long wait, which now fits. It is now a sum of 40 different loads, in the same memory. The test keeps its assertions, and also demands that the slow claims gave way. A second reader, a model, took out the judging of claims that wait, and saw both tests fail. |
+| Two tests of `CrowdedPathsTest` | They demanded that a claim without its trace names no configuration. They now demand the right one. |
 
 A model that did not write the change of `MisplacedCredentialsTest` checked it. The old demand was wrong: no command can both quote `FOLDER/missing` and hide `FOLDER/SECRET` before it has read the secret.
 The test still demands the name of a missing `.json` file, in a folder that exists and in one that does not. `aBareSecretInPlaceOfAModelIsNotQuoted` keeps its input and demands, and has more of both.
@@ -162,7 +164,3 @@ A second model checked that. The old demand was wrong: it had a further copy und
 Any earlier merge excused a cancellation, even one that was made before that merge. And nothing demanded what the change was for.
 The test now demands an ending that was made while the job stood for that submission, and that a submission which was merged before opens no ended job. Seeds and steps are the same.
 Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merged-submission.md).
-| `JudgingMemoryTest` | Its property that lacked memory was a long wait, which now fits. It is now a sum of 40 different loads, in the same memory. The test keeps its assertions, and also demands that the slow claims gave way. |
-| Two tests of `CrowdedPathsTest` | They demanded that a claim without its trace names no configuration. They now demand the right one. |
-
-A second reader, a model, took out the judging of claims that wait, and saw both tests of the new `JudgingMemoryTest` fail.

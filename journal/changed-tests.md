@@ -162,5 +162,6 @@ It now also stands against [one that was merged before](bugs/second-copy-reopens
 
 A second model checked that. The old demand was wrong: it had a further copy undo a cancellation, which is a final result. But the new one was too lax in two ways.
 Any earlier merge excused a cancellation, even one that was made before that merge. And nothing demanded what the change was for.
-The test now demands an ending that was made while the job stood for that submission, and that a submission which was merged before opens no ended job. Seeds and steps are the same.
+The test now demands an ending that was made while the job stood for that submission, and that a submission which was merged before opens no ended job.
+Seeds 1 to 3 never reach that case, so 5 and 7 were added, which fail without the fix. Seeds 1 to 24 pass with it.
 Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merged-submission.md).

@@ -47,7 +47,7 @@ class MergeHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2, 3, 5, 7})
     void noEndingGoesEarlyAndNoSubmissionIsEndedByAnother(long seed, @TempDir Path root) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         try (TestLedger first = TestLedger.form(root.resolve("first"), RetentionLimits.of(RETENTION));

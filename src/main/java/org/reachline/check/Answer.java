@@ -35,9 +35,14 @@ public record Answer(
                 .longValueExact();
     }
 
-    /** Returns this answer so far, unless another to the same task has more verdicts, or as many and more paths. */
+    /** Returns this answer so far, unless another to the same task has more verdicts, or as many and more paths. It keeps the verdicts of both. */
     public Answer orFuller(Answer other) {
-        return other.isFullerThan(this) ? other : this;
+        return other.isFullerThan(this) ? other.withVerdictsOf(this) : withVerdictsOf(other);
+    }
+
+    private Answer withVerdictsOf(Answer other) {
+        Outcome both = outcome.withVerdictsOf(other.outcome);
+        return both.undecidedClaims() == outcome.undecidedClaims() ? this : withOutcome(both);
     }
 
     public boolean isFullerThan(Answer other) {

@@ -186,8 +186,11 @@ final class SearchControl implements Exploration {
 
     /** Owners that judge anew with more room take no verdicts away meanwhile. */
     void showInterim(Outcome shown) {
-        interim = interim.filter(known -> known.undecidedClaims() < shown.undecidedClaims())
-                .or(() -> Optional.of(shown));
+        Outcome known = interim.orElse(shown);
+        interim = Optional.of(
+                known.undecidedClaims() < shown.undecidedClaims()
+                        ? known.withVerdictsOf(shown)
+                        : shown.withVerdictsOf(known));
     }
 
     void complete(Outcome answer, List<MarkingDiagram> lists, Optional<GraphManifest> kept) {

@@ -3,6 +3,7 @@ package org.reachline.model.task;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,6 +64,19 @@ public record Outcome(
 
     public Outcome withVerdicts(List<Verdict> others) {
         return new Outcome(complete, shares, witnesses, work, others, knowsTimeLocks);
+    }
+
+    /** Fills in its undecided claims from another outcome so far of the same task. Returns this very one if that adds nothing. */
+    public Outcome withVerdictsOf(Outcome other) {
+        if (other.verdicts.size() != verdicts.size()) {
+            return this;
+        }
+        List<Verdict> both = Streams.zip(
+                        verdicts.stream(),
+                        other.verdicts.stream(),
+                        (own, further) -> own.equals(Verdict.UNDECIDED) ? further : own)
+                .toList();
+        return both.equals(verdicts) ? this : withVerdicts(both);
     }
 
     /** Returns the same counts and witnesses with another account of the work. */

@@ -64,6 +64,9 @@ final class Checkpoints {
     /** The one that the search has last saved or resumed. */
     private @Nullable Saved basis;
 
+    /** The deletions by which it has made room on the disks. */
+    private @Nullable CompletableFuture<Void> madeRoom;
+
     private @Nullable Draft draft;
     private boolean announced;
     private boolean committing;
@@ -163,15 +166,43 @@ final class Checkpoints {
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
         draft = new Draft(id, manifest, owners, new ArrayList<>(), new ArrayList<>());
-        return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners)));
+        return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners), CheckpointLog.KEPT - 1));
+    }
+
+    /**
+     * Gives up the draft, and deletes the checkpoints before the one that the search stands on, since they take of the run's room on
+     * the disks. Returns whether it has, which is once at most.
+     */
+    boolean makeRoom() {
+        if (madeRoom != null
+                || committing
+                || basis == null
+                || !committed.contains(basis.pointer())
+                || basis.pointer().equals(committed.getLast())) {
+            return false;
+        }
+        abandonDraft();
+        List<Peer> nodes = SearchParty.nodesOf(workers.get());
+        Sweep sweep = collectGarbage(new CheckpointId(session.attempt(), lastNumber + 1), nodes, 1);
+        madeRoom = CompletableFuture.allOf(
+                nodes.stream().map(node -> session.files().sweep(node, sweep)).toArray(CompletableFuture<?>[]::new));
+        return true;
+    }
+
+    /** Runs something once no deletion of {@link #makeRoom} is under way. */
+    void onceRoomIsMade(Runnable then) {
+        if (madeRoom == null) {
+            then.run();
+        } else {
+            coordinator.await(madeRoom, _ -> then.run(), _ -> then.run());
+        }
     }
 
     /** Returns the sweep for the owners' nodes, and deals with the garbage that they would miss. */
-    private Sweep collectGarbage(CheckpointId next, List<Peer> ownersNodes) {
+    private Sweep collectGarbage(CheckpointId next, List<Peer> ownersNodes, int mostKept) {
         Set<StoredFile> superseded = new LinkedHashSet<>(idleLogs);
         idleLogs.clear();
-        while (committed.size() >= CheckpointLog.KEPT
-                && (basis == null || !basis.pointer().equals(committed.getLast()))) {
+        while (committed.size() > mostKept && (basis == null || !basis.pointer().equals(committed.getLast()))) {
             Pointer old = committed.removeLast();
             superseded.add(old.manifest());
             superseded.addAll(Objects.requireNonNullElse(filesOf.remove(old), List.of()));
@@ -205,7 +236,10 @@ final class Checkpoints {
             }
         }
         ownersNodes.forEach(others::remove);
-        others.forEach(node -> session.files().sweep(node, sweep));
+        for (Peer node : others) {
+            // The next sweep finds what stays behind.
+            var _ = session.files().sweep(node, sweep);
+        }
         return sweep;
     }
 

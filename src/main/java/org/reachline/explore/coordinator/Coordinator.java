@@ -448,7 +448,7 @@ public final class Coordinator extends Actor {
         failure.sightings().forEach(ledger::add);
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
         if (failure.sender() != SearchParty.COORDINATOR && goesOnAfter(limit)) {
-            restartWith(() -> recovery.findNewest(this::startFrom));
+            restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(this::startFrom)));
             return;
         }
         Optional<byte[]> other = afterCount == null ? spill.takeLastResort(limit.reason()) : Optional.empty();
@@ -486,7 +486,11 @@ public final class Coordinator extends Actor {
     private boolean goesOnAfter(NoVerdictException limit) {
         return switch (limit.reason()) {
             case OUT_OF_MEMORY -> findsMoreMemory() || (spill.isExhausted() && passesOverClaim(limit));
-            case DISK_FULL, OVER_BUDGET -> passesOverClaim(limit);
+            case DISK_FULL -> {
+                boolean roomier = spill.spilling() && checkpoints.makeRoom();
+                yield passesOverClaim(limit) || roomier;
+            }
+            case OVER_BUDGET -> passesOverClaim(limit);
             default -> false;
         };
     }

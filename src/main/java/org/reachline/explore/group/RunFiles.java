@@ -36,7 +36,7 @@ public interface RunFiles {
     SpillFiles spillFiles(String prefix);
 
     /** Deletes the garbage on a node, if it can be reached. */
-    void sweep(Peer node, Sweep sweep);
+    CompletableFuture<?> sweep(Peer node, Sweep sweep);
 
     /** Deletes a file from the holders that can be reached. */
     void delete(String name, List<Peer> holders);

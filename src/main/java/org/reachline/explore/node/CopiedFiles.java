@@ -150,13 +150,10 @@ final class CopiedFiles implements RunFiles {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The next sweep finds what stays behind.
-    public void sweep(Peer node, Sweep sweep) {
-        if (isSelf(node)) {
-            CompletableFuture.runAsync(() -> folders.deleteAll(run, sweep::removes), syncs);
-        } else {
-            call(node, Operation.SWEEP, "", Cbor.write(sweep));
-        }
+    public CompletableFuture<?> sweep(Peer node, Sweep sweep) {
+        return isSelf(node)
+                ? CompletableFuture.runAsync(() -> folders.deleteAll(run, sweep::removes), syncs)
+                : call(node, Operation.SWEEP, "", Cbor.write(sweep));
     }
 
     @Override

@@ -380,7 +380,7 @@ final class ShardOwner implements AutoCloseable {
         if (owning) {
             int checkpoint = order.checkpoint();
             if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
-                session.files().sweep(seat.node(), order.sweep());
+                var _ = session.files().sweep(seat.node(), order.sweep());
             }
             shards.takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             shards.weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));

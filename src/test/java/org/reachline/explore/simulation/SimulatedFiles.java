@@ -106,13 +106,15 @@ final class SimulatedFiles implements RunFiles {
     }
 
     @Override
-    public void sweep(Peer holder, Sweep sweep) {
-        remove(holder, sweep::removes);
+    public CompletableFuture<?> sweep(Peer holder, Sweep sweep) {
+        return remove(holder, sweep::removes);
     }
 
     @Override
     public void delete(String name, List<Peer> holders) {
-        holders.forEach(holder -> remove(holder, name::equals));
+        for (Peer holder : holders) {
+            var _ = remove(holder, name::equals);
+        }
     }
 
     @Override
@@ -142,7 +144,8 @@ final class SimulatedFiles implements RunFiles {
     }
 
     /** Some of these arrive very late. */
-    private void remove(Peer holder, Predicate<String> garbage) {
+    private CompletableFuture<Void> remove(Peer holder, Predicate<String> garbage) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
         if (!node.crashed()) {
             world.node(holder)
                     .later(world.timeline.delayNanos(world.random.nextInt(40) == 0 ? 4000 : DISK_MILLIS), () -> {
@@ -151,7 +154,9 @@ final class SimulatedFiles implements RunFiles {
                             world.catalog.deleting(name, holder);
                             disk.delete(name);
                         });
+                        done.complete(null);
                     });
         }
+        return done;
     }
 }

@@ -13,6 +13,7 @@ These follow the [third checks](third-checks-of-0.6.0.md), and tested 2bf1a1e8. 
 
 **The audit's breaches.** An answer without reuse is left out of the catalog while the members' disks are full, and its checkpoints are deleted all the same. Once the leader and the driver are lost, the task starts over.
 We had taken that for a lost first checkpoint. A fix wrote small answers anyway, and kept the checkpoints of large ones. With it, seed 505 passed and seed 503 had one breach. Two cases of `SimulatedNightTest` failed, so it was [mended first](bugs/audit-answered-task-starts-over.md).
+The breach of seed 503 was [a trace that found no room](bugs/audit-older-checkpoints-crowd-out-trace.md). With both fixes, both seeds were started once more, with `--faults 60`, side by side on eight cores. Neither had ended when this was written.
 
 ## Also built, and not landed
 

@@ -80,9 +80,10 @@ final class Founder {
                             + " under this connection file, and has found no leader. If it is a backup that was restored, run 'catalog recover' and name this node");
         } else if (!silent.isEmpty()) {
             timer.hold();
-            report("This catalog member waits for a leader or for all members. No answer from: "
-                    + silent.stream().map(Peer::name).distinct().toList()
-                    + ". If they are gone for good, run 'catalog recover'");
+            report(
+                    "This catalog member waits for a leader or for all members. No answer from: "
+                            + silent.stream().map(Peer::name).distinct().toList()
+                            + ". If they run another release, stop all nodes and start them with one. If they are gone for good, run 'catalog recover'");
         } else if (!new Claims(census, own.listing()).allow(roster)) {
             timer.hold();
             report(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
 final class LocalCopyManager {
     private static final Logger LOG = LoggerFactory.getLogger(LocalCopyManager.class);
 
-    private record Shelves(List<HeldCopy> current, List<HeldCopy> aside, List<Path> retired) {
+    private record Shelves(List<HeldCopy> current, List<HeldCopy> aside, Map<String, Path> retired) {
         Stream<HeldCopy> all() {
             return Stream.concat(current.stream(), aside.stream());
         }
@@ -54,7 +55,7 @@ final class LocalCopyManager {
     private final CatalogFolder folder;
     private final Seat seat;
     private final Notebook notebook;
-    private volatile Shelves shelves = new Shelves(List.of(), List.of(), List.of());
+    private volatile Shelves shelves = new Shelves(List.of(), List.of(), Map.of());
 
     /** Whether the current copy was to be set aside, and the disk did not allow that. It is a leftover where it lies. */
     private volatile boolean abandoned;
@@ -165,7 +166,7 @@ final class LocalCopyManager {
     }
 
     /** Lists the copies that were merged, and {@linkplain #discard not deleted}. */
-    List<Path> retired() {
+    Map<String, Path> retired() {
         return shelves.retired();
     }
 
@@ -269,7 +270,7 @@ final class LocalCopyManager {
         for (HeldCopy same :
                 Iterables.skip(usable(summary -> summary.digest() == source.digest() && summary.intact()), 1)) {
             if (same.salvage().whole()) {
-                discard(same);
+                discard(same, UUID.randomUUID().toString());
             }
         }
         return copy;
@@ -324,8 +325,8 @@ final class LocalCopyManager {
         rescan();
     }
 
-    /** Gives up a leftover whose contents are in another copy. One that may be another cluster's is not deleted. */
-    synchronized void discard(HeldCopy held) throws IOException {
+    /** Gives up a leftover whose contents are in another copy. One that may be another cluster's is not deleted, but retired under the name. */
+    synchronized void discard(HeldCopy held, String name) throws IOException {
         if (!leftovers().contains(held)) {
             return;
         }
@@ -335,7 +336,22 @@ final class LocalCopyManager {
             } else {
                 LOG.info(
                         "A copy of the catalog that was not made under the present secret is merged. It is kept in {}, which may be deleted",
-                        folder.retire(held.copy()));
+                        folder.retire(held.copy(), name));
+            }
+        } finally {
+            rescan();
+        }
+    }
+
+    /** Makes a retired copy a leftover again, if it is still there. */
+    synchronized void reopen(String name) throws IOException {
+        try {
+            Path place = folder.retired().get(name);
+            if (place != null) {
+                LOG.info(
+                        "The catalog may lack what the merged copy in {} holds. It is now in {}",
+                        place,
+                        folder.reopen(place));
             }
         } finally {
             rescan();

@@ -48,8 +48,13 @@ final class LocalLeftovers implements LeftoverCopies {
     }
 
     @Override
-    public List<Path> retired() {
+    public Map<String, Path> retired() {
         return copies.retired();
+    }
+
+    @Override
+    public void reopen(String name) throws IOException {
+        copies.reopen(name);
     }
 
     @Override
@@ -82,10 +87,10 @@ final class LocalLeftovers implements LeftoverCopies {
     }
 
     @Override
-    public void release(Copy copy) throws IOException {
+    public void release(Copy copy, String name) throws IOException {
         Optional<HeldCopy> held = find(copy).filter(readWhole::contains);
         if (held.isPresent()) {
-            copies.discard(held.get());
+            copies.discard(held.get(), name);
         }
     }
 

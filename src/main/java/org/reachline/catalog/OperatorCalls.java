@@ -21,6 +21,7 @@ import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.OtherProtocolException;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.PortProbe;
 import org.reachline.platform.transport.ServiceFailure;
 import org.reachline.platform.transport.Transport;
 
@@ -79,6 +80,24 @@ final class OperatorCalls {
     void requireAnswers(Census census, List<Peer> nodes) throws IOException {
         for (Peer node : census.silent(nodes)) {
             throw failure("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()), "");
+        }
+    }
+
+    /** Throws if some of these nodes are silent only since they run another release. They may well have a leader. */
+    void requireSameRelease(Census census, Collection<Peer> nodes) throws IOException {
+        // Whatever hung up on a call did so within its timeout, and would do the same within this one.
+        Duration patience = Census.TIMEOUT.plusSeconds(1);
+        List<String> running = census.silent(nodes).stream()
+                .map(Group::addressOf)
+                .distinct()
+                .filter(node -> ofOtherRelease.contains(node.name())
+                        && PortProbe.keepsLinkOpen(node.host(), node.port(), patience))
+                .map(Peer::name)
+                .toList();
+        if (!running.isEmpty()) {
+            throw new IOException(
+                    "nothing was changed, since %s run another release than this command, and may be serving. Stop all nodes, and start them with one release"
+                            .formatted(running));
         }
     }
 

@@ -79,6 +79,10 @@ final class RecoveryCommand {
             }
             Thread.sleep(OperatorCalls.PAUSE);
         }
+        calls.requireSameRelease(
+                census,
+                Stream.concat(nodes.stream(), newest.stream().flatMap(list -> list.group().members().stream()))
+                        .toList());
         calls.requireAnswers(census, additions);
         return recover(census, newest, mayStartEmpty);
     }

@@ -14,6 +14,11 @@ public enum Status {
     FAILED,
     CANCELLED;
 
+    /** Tells whether a job that has ended so has judged its model. Any other might get further in another run. */
+    public boolean isAnswer() {
+        return this == COMPLETE || this == STOPPED || this == INVALID;
+    }
+
     /** Returns the word that users see. */
     @JsonValue
     public String word() {

@@ -44,14 +44,14 @@ class AbandonedCopyTest {
                 }))
                 .hasMessageContaining("lender");
         assertThat(copies.currentOf(label.group())).isEmpty();
-        leftovers.release(copy);
+        leftovers.release(copy, "name");
         assertThat(leftovers.list()).as("the copy that was not read").containsExactly(copy);
 
         var _ = leftovers.open(copy);
         if (nextTryComesFirst) {
             var _ = copies.create(label, Seed::writeEmpty);
         }
-        leftovers.release(copy);
+        leftovers.release(copy, "name");
 
         assertThat(folder.current()).hasSize(nextTryComesFirst ? 1 : 0).hasSameSizeAs(folder.shelved());
     }

@@ -100,7 +100,7 @@ class DamagedLeftoverTest {
                     .isEqualTo(!lost.contains(Part.LOG));
             boolean holdsMore = !hasIndex
                     && !filesOf(copy, EnumSet.range(Part.INDEX, Part.LOG)).isEmpty();
-            leftovers.release(copy);
+            leftovers.release(copy, "name");
             if (holdsMore || lost.isEmpty()) {
                 assertThat(leftovers.list().contains(copy))
                         .as("it stays without %s", lost)
@@ -116,7 +116,7 @@ class DamagedLeftoverTest {
 
         LocalLeftovers leftovers = leftovers();
         assertThat(leftovers.open(copy).sizes("")).containsKeys("late", Salvage.INCOMPLETE);
-        leftovers.release(copy);
+        leftovers.release(copy, "name");
 
         assertThat(leftovers.list()).containsExactly(copy);
     }
@@ -135,7 +135,7 @@ class DamagedLeftoverTest {
 
         LocalLeftovers leftovers = leftovers();
         assertThat(leftovers.open(copy).sizes("")).containsKeys("late", Salvage.UNCONFIRMED + "late");
-        leftovers.release(copy);
+        leftovers.release(copy, "name");
         assertThat(leftovers.list()).containsExactly(copy);
     }
 

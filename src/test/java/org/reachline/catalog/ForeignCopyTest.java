@@ -183,6 +183,58 @@ class ForeignCopyTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aMergedCopyThatStaysIsMergedAgainIntoARestoredCatalog(boolean holderRestarts) throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("first", "kept");
+            group.stop("a");
+            group.backUp("a");
+            group.start("a");
+            group.put("second", "kept");
+            group.stop("a");
+            Files.move(group.folder("a"), group.folder("further"));
+            Listing renewed = new Listing("renewed certificate", group.peers());
+            group.restore("a");
+            group.start("a", renewed);
+            group.leader();
+            group.start("further", renewed);
+            awaitListed(group, "further", Leftover.State.MERGED);
+            assertThat(group.get("second")).isEqualTo("kept");
+
+            group.stop(holderRestarts ? List.of("further", "a") : List.of("a"));
+            group.restore("a");
+            group.start("a", renewed);
+            group.leader();
+            if (holderRestarts) {
+                group.start("further", renewed);
+            }
+
+            awaitTrue(() -> group.get("second").equals("kept"));
+        }
+    }
+
+    @Test
+    void aMergedCopyThatStaysIsNotReadAgainByTheSameCatalog() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            startOnAForeignCopy(group, "worker");
+            group.admin().accept(peer("worker"), awaitForeign(group, "worker").folder());
+            Transport asker = group.network.join("later asker");
+            Leftover merged = await(() -> LeftoverExchange.ask(asker, List.of(peer("worker"))).stream()
+                    .filter(copy -> group.leads().values().stream()
+                            .anyMatch(lead -> new StoredReceipts(lead).has(copy.handle())))
+                    .findAny());
+
+            group.stop("a");
+            group.start("a");
+            group.put("later job", "kept");
+
+            assertThat(group.leads().values()).allMatch(lead -> new StoredReceipts(lead).has(merged.handle()));
+            assertThat(Path.of(merged.folder())).isNotEmptyDirectory();
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"c, true", "worker, true", "worker, false"})
     void aDamagedLabelDoesNotMakeItThisClusters(String holder, boolean allRestart) throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {

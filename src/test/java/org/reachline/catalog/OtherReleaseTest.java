@@ -1,17 +1,20 @@
 package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,7 @@ import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
+import org.reachline.testing.ReservedPorts;
 
 class OtherReleaseTest {
     @TempDir
@@ -42,6 +46,23 @@ class OtherReleaseTest {
             assertThatThrownBy(() -> new CatalogAdmin(transport, List.of(member)).recover(List.of(), false))
                     .hasMessageContainingAll("[a]", "another release")
                     .hasMessageNotContaining("--start-empty");
+        }
+    }
+
+    /** A node of another release waits for the greeting, and then hangs up. */
+    @Test
+    void norDoesItGoOnWithoutThemWhereOneMemberIsUpgraded() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> recoverBeside(server, false)).hasMessageContainingAll("[b]", "another release");
+        }
+    }
+
+    @Test
+    void aProxyWhoseNodeIsGoneIsNoNodeOfAnotherRelease() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            assertThat(recoverBeside(server, true).members())
+                    .extracting(Peer::name)
+                    .containsExactly("a");
         }
     }
 
@@ -110,6 +131,44 @@ class OtherReleaseTest {
                         "kept".getBytes(UTF_8)));
         CopyFiles.keepOnlyTheMembers(group, node);
         return members.members();
+    }
+
+    /** Recovers the members a, which runs, and b, whose server hangs up on each link: at once, or at its first byte. */
+    private Recovery recoverBeside(ServerSocket server, boolean hangsUpAtOnce)
+            throws IOException, InterruptedException {
+        Thread.ofPlatform().daemon().start(() -> hangUp(server, hangsUpAtOnce));
+        String host = server.getInetAddress().getHostAddress();
+        Peer running = new Peer("a", host, ReservedPorts.take(1), "machine");
+        List<Peer> members = List.of(running, new Peer("b", host, server.getLocalPort(), "machine"));
+        Credentials credentials = Credentials.generate();
+        try (NettyTransport node =
+                        new NettyTransport(running, new InetSocketAddress(host, running.port()), credentials);
+                NettyTransport caller = NettyTransport.forCaller(credentials);
+                TestGroup group = new TestGroup(root, 0)) {
+            CatalogMember.form(group.folder("a"), TestGroup.listing(members));
+            group.start(node, TestGroup.listing(members));
+            return TestGroup.promptAdmin(caller, members).recover(List.of(), true);
+        }
+    }
+
+    private static void hangUp(ServerSocket server, boolean atOnce) {
+        try {
+            while (true) {
+                Socket link = server.accept();
+                Thread.ofPlatform().daemon().start(() -> {
+                    try (link) {
+                        if (atOnce || link.getInputStream().read() >= 0) {
+                            link.shutdownOutput();
+                        }
+                        var _ = link.getInputStream().readAllBytes();
+                    } catch (IOException _) {
+                        // The dialer has gone.
+                    }
+                });
+            }
+        } catch (IOException _) {
+            // The test has closed the server.
+        }
     }
 
     private static void refuse(ServerSocket server, String greeting) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.leftover.LeftoverMerger;
+import org.reachline.catalog.leftover.MergeReceipts;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.raft.MemberTuning;
@@ -78,6 +79,11 @@ final class TestNode implements AutoCloseable {
             }
             lead.confirm().join();
             return Optional.empty();
+        }
+
+        @Override
+        public MergeReceipts receipts() {
+            return new StoredReceipts(lead);
         }
     }
 }

@@ -11,9 +11,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.TreeMap;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
@@ -71,19 +72,10 @@ public record CatalogFolder(Path folder) {
         return copy;
     }
 
-    /** Leaves this node without a current copy. A shelf's number follows the clock, so that none is used twice. */
+    /** Leaves this node without a current copy. */
     public void setAside() throws IOException {
         for (Copy copy : current()) {
-            long highest = numbered(asideFolder()).stream()
-                    .mapToLong(CatalogFolder::numberOf)
-                    .max()
-                    .orElse(0);
-            Path shelf = Files.createDirectories(
-                    asideFolder().resolve(Long.toString(Math.max(highest + 1, System.currentTimeMillis()))));
-            DurableFiles.sync(asideFolder());
-            Files.move(copy.folder(), shelf.resolve(copy.folder().getFileName()), StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.sync(shelf);
-            DurableFiles.sync(folder);
+            var _ = shelve(copy.folder(), copy.folder().getFileName().toString());
         }
     }
 
@@ -95,18 +87,28 @@ public record CatalogFolder(Path folder) {
         Folders.deleteIfExists(trash);
     }
 
-    /** Moves a copy to where nothing reads it again, and returns that place. */
-    public Path retire(Copy copy) throws IOException {
-        Path place = Files.createDirectories(asideFolder()).resolve(RETIRED + UUID.randomUUID());
+    /** Moves a copy to where nothing reads it, and returns that place. */
+    public Path retire(Copy copy, String name) throws IOException {
+        Path place = Files.createDirectories(asideFolder()).resolve(RETIRED + name);
         takeOut(copy, place);
         return place;
     }
 
-    public List<Path> retired() throws IOException {
-        return Folders.list(asideFolder()).stream()
-                .filter(path -> path.getFileName().toString().startsWith(RETIRED))
-                .sorted()
-                .toList();
+    /** Returns the places of the retired copies, by their names. */
+    public Map<String, Path> retired() throws IOException {
+        Map<String, Path> places = new TreeMap<>();
+        for (Path place : Folders.list(asideFolder())) {
+            String name = place.getFileName().toString();
+            if (name.startsWith(RETIRED)) {
+                places.put(name.substring(RETIRED.length()), place);
+            }
+        }
+        return places;
+    }
+
+    /** Puts a retired copy back on a shelf, and returns that place. */
+    public Path reopen(Path retired) throws IOException {
+        return shelve(retired, CURRENT);
     }
 
     /** A list that is damaged counts as lost, as on a wiped disk. */
@@ -153,6 +155,21 @@ public record CatalogFolder(Path folder) {
 
     public Path asideFolder() {
         return folder.resolve("set-aside");
+    }
+
+    /** A shelf's number follows the clock, so that none is used twice. */
+    private Path shelve(Path copy, String name) throws IOException {
+        long highest = numbered(asideFolder()).stream()
+                .mapToLong(CatalogFolder::numberOf)
+                .max()
+                .orElse(0);
+        Path shelf = Files.createDirectories(
+                asideFolder().resolve(Long.toString(Math.max(highest + 1, System.currentTimeMillis()))));
+        DurableFiles.sync(asideFolder());
+        Path place = Files.move(copy, shelf.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(shelf);
+        DurableFiles.sync(requireNonNull(copy.getParent()));
+        return place;
     }
 
     private void takeOut(Copy copy, Path place) throws IOException {

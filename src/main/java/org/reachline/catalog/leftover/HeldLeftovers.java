@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ final class HeldLeftovers {
     private final LeftoverCopies copies;
     private final Map<Copy, Leftover> held = new LinkedHashMap<>();
 
+    /** Why merged copies could not be reopened, by handle. */
+    private final Map<String, String> unmoved = new HashMap<>();
+
     HeldLeftovers(Peer self, LeftoverCopies copies) {
         this.self = self;
         this.copies = copies;
@@ -39,7 +43,10 @@ final class HeldLeftovers {
         present.forEach(copy -> held.computeIfAbsent(copy, _ -> waiting(copy, copies.isSurelyOwn(copy))));
         return new LeftoverCall.Offer(
                 self,
-                Stream.concat(held.values().stream(), copies.retired().stream().map(this::merged))
+                Stream.concat(
+                                held.values().stream(),
+                                copies.retired().entrySet().stream()
+                                        .map(each -> merged(each.getKey(), each.getValue())))
                         .toList(),
                 more);
     }
@@ -67,7 +74,7 @@ final class HeldLeftovers {
     synchronized LeftoverCall.Offer release(String handle) throws IOException {
         Copy copy = copyOf(handle);
         try {
-            copies.release(copy);
+            copies.release(copy, handle);
         } catch (IOException e) {
             return retain(handle, Leftover.State.STUCK, "it is merged, but cannot be deleted: " + e);
         }
@@ -76,6 +83,15 @@ final class HeldLeftovers {
         }
         held.remove(copy);
         LOG.info("Deleted {}: all that it held is in the catalog", copy.folder());
+        return offer();
+    }
+
+    synchronized LeftoverCall.Offer reopen(String handle) throws IOException {
+        try {
+            copies.reopen(handle);
+        } catch (IOException e) {
+            unmoved.put(handle, "the catalog may lack what it holds, but it cannot be moved to be merged again: " + e);
+        }
         return offer();
     }
 
@@ -89,14 +105,15 @@ final class HeldLeftovers {
         return offer();
     }
 
-    private Leftover merged(Path folder) {
-        return new Leftover(
+    private Leftover merged(String handle, Path folder) {
+        Leftover merged = new Leftover(
                 self.name(),
                 folder.toString(),
-                "",
+                handle,
                 true,
                 Leftover.State.MERGED,
                 "it was not made under the present secret");
+        return unmoved.containsKey(handle) ? merged.as(Leftover.State.KEPT, unmoved.get(handle)) : merged;
     }
 
     private Leftover waiting(Copy copy, boolean own) {

@@ -27,7 +27,7 @@ public record Leftover(String node, String folder, String handle, boolean own, S
         @JsonProperty("foreign")
         FOREIGN,
 
-        /** It is merged whole, but was not made under the present secret. Only the operator deletes it, and it has no handle. */
+        /** It is merged whole, but was not made under the present secret. Only the operator deletes it. A leader without its {@linkplain MergeReceipts receipt} merges it again. */
         @JsonProperty("merged")
         MERGED
     }

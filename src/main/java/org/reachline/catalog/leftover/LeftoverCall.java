@@ -31,6 +31,9 @@ sealed interface LeftoverCall<R> extends NodeCall<R> {
     /** Confirms that all contents of a leftover are durable in the catalog. */
     record Release(String handle) implements LeftoverCall<Offer> {}
 
+    /** Has a merged copy offered again, since the catalog has no receipt for it. */
+    record Reopen(String handle) implements LeftoverCall<Offer> {}
+
     /** Tells why a leftover is not released. */
     record Retain(String handle, Leftover.State state, String cause) implements LeftoverCall<Offer> {}
 

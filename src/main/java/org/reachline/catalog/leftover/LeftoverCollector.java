@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ final class LeftoverCollector {
     private static final Logger LOG = LoggerFactory.getLogger(LeftoverCollector.class);
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(10);
+    private static final Duration REOPEN_TIMEOUT = Duration.ofSeconds(2);
 
     private final Transport transport;
     private final LeftoverOffers offers;
@@ -27,6 +29,9 @@ final class LeftoverCollector {
     private final CompletableFuture<?> leadEnded;
     private final Cache<String, Leftover> lately =
             CacheBuilder.newBuilder().expireAfterWrite(RETRY_AFTER).build();
+
+    /** The handles of the copies that this lead has merged whole. */
+    private final Set<String> released = new HashSet<>();
 
     LeftoverCollector(
             Transport transport, LeftoverOffers offers, LeftoverMerger merger, CompletableFuture<?> leadEnded) {
@@ -52,7 +57,7 @@ final class LeftoverCollector {
 
     private void mergeAll(Set<Leftover.State> states, boolean skims) {
         for (LeftoverCall.Offer offer : offers.all()) {
-            for (Leftover leftover : offer.leftovers()) {
+            for (Leftover leftover : withReceiptsChecked(offer).leftovers()) {
                 if (states.contains(leftover.state())
                         && lately.getIfPresent(leftover.handle()) == null
                         && !leadEnded.isDone()) {
@@ -63,6 +68,30 @@ final class LeftoverCollector {
                 }
             }
         }
+    }
+
+    /** Has a holder reopen the copies that were merged into another history than this catalog's, and returns its offer after that. */
+    private LeftoverCall.Offer withReceiptsChecked(LeftoverCall.Offer offer) {
+        LeftoverCall.Offer latest = offer;
+        for (Leftover leftover : offer.leftovers()) {
+            String handle = leftover.handle();
+            try {
+                if (leftover.state() != Leftover.State.MERGED
+                        || leadEnded.isDone()
+                        || merger.receipts().has(handle)) {
+                    continue;
+                }
+                if (released.contains(handle)) {
+                    merger.receipts().add(handle);
+                } else if (lately.asMap().putIfAbsent(handle, leftover) == null) {
+                    latest = new LeftoverCall.Reopen(handle).call(transport, offer.holder(), REOPEN_TIMEOUT);
+                    offers.note(latest);
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("Could not check whether {} of {} is merged", leftover.folder(), leftover.node(), e);
+            }
+        }
+        return latest;
     }
 
     /** Returns what the holder is to be told. */
@@ -89,10 +118,11 @@ final class LeftoverCollector {
             if (!skimmed.wasExact()) {
                 return Optional.empty();
             }
-            return Optional.of(
-                    obstacle.isPresent()
-                            ? new LeftoverCall.Retain(handle, Leftover.State.KEPT, obstacle.get())
-                            : new LeftoverCall.Release(handle));
+            if (obstacle.isPresent()) {
+                return Optional.of(new LeftoverCall.Retain(handle, Leftover.State.KEPT, obstacle.get()));
+            }
+            released.add(handle);
+            return Optional.of(new LeftoverCall.Release(handle));
         } catch (IOException | RuntimeException e) {
             // A lead that ends fails the merge too. The copy then still waits, and the next leader starts with it.
             if (stillLeadsAfterPause()) {

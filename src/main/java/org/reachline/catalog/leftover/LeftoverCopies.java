@@ -3,6 +3,7 @@ package org.reachline.catalog.leftover;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
@@ -13,8 +14,11 @@ public interface LeftoverCopies {
     /** Has every copy that was set aside before this node joined its present group, and other clusters' copies. Is quick. */
     List<Copy> list() throws IOException;
 
-    /** Has the folders of the copies that were released, and are left for the operator to delete. Is quick. */
-    List<Path> retired();
+    /** Has the folders of the copies that were released, and are left for the operator to delete, by their names. Is quick. */
+    Map<String, Path> retired();
+
+    /** Puts one of the {@link #retired} back into the {@link #list}. */
+    void reopen(String name) throws IOException;
 
     /** Tells whether this node has yet to set aside a copy that ran with other members, and so may hold writes that the catalog lacks. Is quick. */
     boolean isAboutToGrow();
@@ -25,8 +29,8 @@ public interface LeftoverCopies {
     /** Mends a copy's snapshot, and returns that with all entries of the log that can be read, committed or not. */
     Table open(Copy copy) throws IOException;
 
-    /** Deletes a copy whose contents are all in the catalog, unless it must be kept for another reason. */
-    void release(Copy copy) throws IOException;
+    /** Deletes a copy whose contents are all in the catalog, unless it must be kept for another reason. If it is retired, it gets the name. */
+    void release(Copy copy, String name) throws IOException;
 
     /** Returns the members, and all addresses at which there have been members. */
     Set<Peer> nodes();

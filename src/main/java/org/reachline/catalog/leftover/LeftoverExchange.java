@@ -152,6 +152,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
                 attempt(() -> reader.open(call.handle()).valuePage(call.keys()), reads);
             case LeftoverCall.Accept(String handle) -> attempt(() -> held.accept(handle), Runnable::run);
             case LeftoverCall.Release(String handle) -> attempt(() -> reader.release(handle), reads);
+            case LeftoverCall.Reopen(String handle) -> attempt(() -> held.reopen(handle), reads);
             case LeftoverCall.Retain(String handle, Leftover.State state, String cause) -> {
                 // This does not wait for the reader, whose disk may hang.
                 CompletableFuture<Object> reply = attempt(() -> held.retain(handle, state, cause), Runnable::run);

@@ -15,4 +15,6 @@ public interface LeftoverMerger {
      * @return why the leftover must not be deleted, if it holds something that can never be taken
      */
     Optional<String> merge(PagedTable leftover) throws IOException;
+
+    MergeReceipts receipts();
 }

@@ -2,6 +2,7 @@ package org.reachline.cluster.jobs;
 
 import com.google.common.collect.Lists;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -116,16 +117,19 @@ public final class JobEndings {
         forgetOwn(job, deletes);
     }
 
-    /** An ending without a verdict changes places with a complete result that was merged while the job was open. */
+    /** An ending that is no {@linkplain Status#isAnswer answer} changes places with one that is, and that was merged while the job was open. */
     private EndRecord.Brief settle(
             String id, byte[] end, byte[] result, Map<String, byte[]> puts, Set<String> deletes) {
         EndRecord.Brief brief = EndRecord.read(end).brief();
-        for (OtherEndings.Stored other : others.of(id)) {
-            if (brief.status() != Status.COMPLETE && other.end().status() == Status.COMPLETE) {
-                others.remove(id, other.record(), deletes);
-                others.add(id, end, result, puts);
-                return settle(id, other.record(), Records.get(lead, other.resultKey()), puts, deletes);
-            }
+        Optional<OtherEndings.Stored> answer = others.of(id).stream()
+                .filter(other ->
+                        !brief.status().isAnswer() && other.end().status().isAnswer())
+                .max(Comparator.comparing(OtherEndings.Stored::end, EndRecord.PREFERENCE));
+        if (answer.isPresent()) {
+            OtherEndings.Stored other = answer.get();
+            others.remove(id, other.record(), deletes);
+            others.add(id, end, result, puts);
+            return settle(id, other.record(), Records.get(lead, other.resultKey()), puts, deletes);
         }
         puts.put(JobKeys.END + id, end);
         puts.put(JobKeys.RESULT + id, result);

@@ -159,6 +159,11 @@ public final class JobLedger {
         if (known != null && found.confirmed() && isNewSubmission(found, known)) {
             submissions.join(known.job(), found.stored().job(), puts);
         }
+        // An ending here is not that of the submissions which are still open there.
+        if ((known == null || found.confirmed())
+                && (found.ending().isPresent() || !entry.ended().isDone())) {
+            submissions.add(found.submissionKeys(), puts);
+        }
         if (!puts.isEmpty()) {
             write(puts, deletes, () -> {
                 boolean isNew = entry.accepted().complete(null);

@@ -22,8 +22,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.StoredReceipts;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.leftover.LeftoverMerger;
+import org.reachline.catalog.leftover.MergeReceipts;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.MissingPartsException;
@@ -104,10 +106,15 @@ public final class LeftoverImporter implements LeftoverMerger {
                 .or(() -> lostTokens);
     }
 
+    @Override
+    public MergeReceipts receipts() {
+        return new StoredReceipts(lead);
+    }
+
     /** A result is written with its end record, which has its size and the time to the millisecond, and so stands for it. */
     private Set<String> differingJobs(PagedTable leftover) throws IOException {
         Set<String> jobs = new HashSet<>();
-        for (String prefix : List.of(JobKeys.JOB, JobKeys.END, JobKeys.OTHER_END)) {
+        for (String prefix : List.of(JobKeys.JOB, JobKeys.END, JobKeys.OTHER_END, JobKeys.MERGED_SUBMISSION)) {
             leftover.differing(prefix, lead::get).forEach(key -> jobs.add(JobKeys.jobOf(key)));
         }
         return jobs;

@@ -1,5 +1,6 @@
 package org.reachline.cluster.jobs;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.reachline.check.Status;
  *
  * @param parts the stored values of those parts of its sources that have been fetched, by digest
  * @param ending the one that the leftover served
+ * @param submissionKeys those of its {@link MergedSubmissions}
  * @param confirmed whether the leftover knew the job and that ending to be committed. Otherwise no client may have seen them.
  */
 record LeftoverJob(
@@ -23,6 +25,7 @@ record LeftoverJob(
         Map<String, byte[]> parts,
         Optional<Ending> ending,
         List<Ending> otherEndings,
+        List<String> submissionKeys,
         boolean confirmed) {
     /** An ending's two stored values, and what they say. */
     record Ending(byte[] end, byte[] result, EndRecord.Brief brief, long ageMillis) {}
@@ -45,17 +48,17 @@ record LeftoverJob(
      */
     boolean supersedes(Status othersEnd, boolean isNewSubmission) {
         return confirmed
-                && othersEnd != Status.COMPLETE
-                && ending.map(own -> own.brief().status() == Status.COMPLETE).orElse(isNewSubmission);
+                && !othersEnd.isAnswer()
+                && ending.map(own -> own.brief().status().isAnswer()).orElse(isNewSubmission);
     }
 
-    /** Returns this as it would stand had it ended without a verdict, if it is open and keeps a complete result for that case. */
+    /** Returns this as it would stand had it ended without an answer, if it is open and keeps one for that case. */
     LeftoverJob settled() {
         return otherEndings.stream()
-                .filter(kept -> ending.isEmpty() && kept.brief().status() == Status.COMPLETE)
-                .findFirst()
-                .map(answer ->
-                        new LeftoverJob(record, stored, ageMillis, parts, Optional.of(answer), otherEndings, confirmed))
+                .filter(kept -> ending.isEmpty() && kept.brief().status().isAnswer())
+                .max(Comparator.comparing(kept -> EndRecord.read(kept.end()), EndRecord.PREFERENCE))
+                .map(answer -> new LeftoverJob(
+                        record, stored, ageMillis, parts, Optional.of(answer), otherEndings, submissionKeys, confirmed))
                 .orElse(this);
     }
 
@@ -70,6 +73,6 @@ record LeftoverJob(
     LeftoverJob withParts(Map<String, byte[]> more) {
         Map<String, byte[]> all = new HashMap<>(parts);
         all.putAll(more);
-        return new LeftoverJob(record, stored, ageMillis, all, ending, otherEndings, confirmed);
+        return new LeftoverJob(record, stored, ageMillis, all, ending, otherEndings, submissionKeys, confirmed);
     }
 }

@@ -17,6 +17,7 @@ import org.reachline.catalog.raft.Salvage;
 final class LeftoverJobReader {
     private final PagedTable leftover;
     private final Multimap<String, String> otherEndKeys;
+    private final Multimap<String, String> submissionKeys;
 
     /** Was stored a little before the copy's last writes, so an age errs on the young side. */
     private final long uptimeMillis;
@@ -24,6 +25,8 @@ final class LeftoverJobReader {
     LeftoverJobReader(PagedTable leftover) throws IOException {
         this.leftover = leftover;
         otherEndKeys = Multimaps.index(leftover.fingerprints(JobKeys.OTHER_END).keySet(), JobKeys::jobOf);
+        submissionKeys =
+                Multimaps.index(leftover.fingerprints(JobKeys.MERGED_SUBMISSION).keySet(), JobKeys::jobOf);
         uptimeMillis = leftover.readIfWhole(UptimeClock.KEY)
                 .map(value -> Records.read(value, Long.class))
                 .orElse(0L);
@@ -63,6 +66,7 @@ final class LeftoverJobReader {
                 Map.of(),
                 own,
                 endings,
+                List.copyOf(submissionKeys.get(id)),
                 doubts.stream().noneMatch(values::containsKey));
     }
 

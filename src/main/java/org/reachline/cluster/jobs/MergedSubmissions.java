@@ -24,9 +24,14 @@ final class MergedSubmissions {
 
     /** Adds to a write that two submissions are now one job. */
     void join(JobRecord own, JobRecord other, Map<String, byte[]> puts) {
-        for (JobRecord submission : List.of(own, other)) {
-            if (keysByJob.put(submission.id(), keyOf(submission))) {
-                puts.put(keyOf(submission), Records.write(true));
+        add(List.of(keyOf(own), keyOf(other)), puts);
+    }
+
+    /** Adds submissions to a write by their keys, as a leftover copy has them. */
+    void add(List<String> keys, Map<String, byte[]> puts) {
+        for (String key : keys) {
+            if (keysByJob.put(JobKeys.jobOf(key), key)) {
+                puts.put(key, Records.write(true));
             }
         }
     }

@@ -54,6 +54,11 @@ class LeftoverExchangeTest {
         default boolean recognizes(PagedTable leftover) {
             return false;
         }
+
+        @Override
+        default MergeReceipts receipts() {
+            throw new AssertionError("no copy is retired");
+        }
     }
 
     @AfterEach
@@ -196,8 +201,13 @@ class LeftoverExchangeTest {
             }
 
             @Override
-            public List<Path> retired() {
-                return List.of();
+            public Map<String, Path> retired() {
+                return Map.of();
+            }
+
+            @Override
+            public void reopen(String name) {
+                throw new AssertionError("no copy is retired");
             }
 
             @Override
@@ -216,7 +226,7 @@ class LeftoverExchangeTest {
             }
 
             @Override
-            public void release(Copy copy) {
+            public void release(Copy copy, String name) {
                 tables.remove(copy);
             }
 

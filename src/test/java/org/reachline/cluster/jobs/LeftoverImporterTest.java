@@ -452,6 +452,76 @@ class LeftoverImporterTest {
                 .isNotDone();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesASubmissionThatWasMergedIntoTheCopyThatHasTheEnding(boolean knowsTheEnding) throws IOException {
+        JobRecord job;
+        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
+            job = third.open(submission("key", 1)).job();
+            other.open(submission("key", 1));
+            third.merge(other.asLeftover());
+            third.end(third.open(submission("key", 1)), Status.CANCELLED, "here");
+            if (knowsTheEnding) {
+                third.lead.confirm().join();
+                for (String prefix : List.of(JobKeys.JOB, JobKeys.END, JobKeys.RESULT, SourceParts.PREFIX)) {
+                    catalog.lead.write(third.lead.scan(prefix), Set.of()).join();
+                }
+                catalog.takeOver();
+            }
+            catalog.merge(third.asLeftover());
+        }
+        catalog.takeOver();
+
+        catalog.merge(other.asLeftover());
+
+        assertStaysCancelled(job);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STOPPED", "INVALID"})
+    void everyAnswerStaysWhateverBecameOfTheOtherSubmission(Status status) throws IOException {
+        JobRecord job = answer(catalog, submission("key", 1), status);
+        other.open(submission("key", 1));
+
+        catalog.merge(other.asLeftover());
+        assertShows(job, status);
+
+        complete(other, submission("key", 1));
+        catalog.merge(other.asLeftover());
+        assertShows(job, status);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STOPPED, false", "STOPPED, true", "INVALID, false", "INVALID, true"})
+    void everyAnswerTakesThePlaceOfACancellation(Status status, boolean mergesFirst) throws IOException {
+        answer(other, submission("key", 1), status);
+        LedgerEntry entry = catalog.open(submission("key", 1));
+        if (mergesFirst) {
+            catalog.merge(other.asLeftover());
+        }
+        catalog.end(entry, Status.CANCELLED, "here");
+        if (!mergesFirst) {
+            catalog.merge(other.asLeftover());
+        }
+
+        assertShows(entry.job(), status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"STOPPED", "INVALID"})
+    void anAnswerDoesNotGiveWayToAResultThatWasMergedWhileItsJobRan(Status status) throws IOException {
+        complete(other, submission("key", 1));
+        catalog.open(submission("key", 1));
+        catalog.merge(other.asLeftover());
+
+        assertShows(answer(catalog, submission("key", 1), status), status);
+    }
+
+    private void assertShows(JobRecord job, Status status) {
+        assertThat(catalog.jobs.find(job.id()).orElseThrow().ended())
+                .isCompletedWithValueMatching(end -> end.status() == status);
+    }
+
     private void assertStaysCancelled(JobRecord job) {
         assertThat(catalog.jobs.find(job.id()).orElseThrow().ended()).isCompleted();
         assertThat(errorOf(catalog.jobs.endings().result(job))).isEqualTo("here");
@@ -609,9 +679,14 @@ class LeftoverImporterTest {
     }
 
     private static void complete(TestLedger ledger, Submission submission) {
+        answer(ledger, submission, Status.COMPLETE);
+    }
+
+    private static JobRecord answer(TestLedger ledger, Submission submission, Status status) {
         LedgerEntry entry = ledger.open(submission);
-        ledger.jobs.end(entry, new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
+        ledger.jobs.end(entry, new JobEnding(status, Packed.ofValue("verdicts"), Packed.ofValue("result")));
         ledger.await(entry.ended());
+        return entry.job();
     }
 
     private JobRecord endInBoth() {

@@ -129,8 +129,8 @@ Again a model that wrote none of the changes read the changed tests. It held the
 | Test | Change |
 |---|---|
 | `MisplacedCredentialsTest.aMissingFileIsStillNamed` | Its first path now ends in `.json`. It demanded that `FOLDER/missing` be quoted, which cannot be told from [a secret behind a folder](bugs/secret-printed-as-a-name.md). |
-| `GraphReuseTest.killedBuilders…` | The flip of a bit now excludes the store's reads and writes. A look-up of stages may outlast a check that a kept graph has answered, and deleted a damaged file between the test's listing and its read. Seeds, flips and assertions are the same. |
-| `DamageTest`, the four tests that write in a new term | The set-up starts again on empty disks, at most five times, if a log lacks the value that is to be damaged. An election that takes two seconds on a loaded machine ends in a new group, whose snapshot has the value. Nothing is repeated once the damage is done, and the assertions are the same. |
+| `GraphReuseTest.killedBuilders…` | Read by another model, which found it as strict. The flip of a bit now excludes the store's reads and writes. A look-up of stages may outlast a check that a kept graph has answered, and deleted a damaged file between the test's listing and its read. Seeds, flips and assertions are the same. |
+| `DamageTest`, the four tests that write in a new term | Read by another model, which found it as strict: only the set-up is repeated. The set-up starts again on empty disks, at most five times, if a log lacks the value that is to be damaged. An election that takes two seconds on a loaded machine ends in a new group, whose snapshot has the value. Nothing is repeated once the damage is done, and the assertions are the same. |
 | `JudgingMemoryTest` | Its property that lacked memory was a long wait, which now fits. It is now a sum of 40 different loads, in the same memory. The test keeps its assertions, and also demands that the slow claims gave way. A second reader, a model, took out the judging of claims that wait, and saw both tests fail. |
 | Two tests of `CrowdedPathsTest` | They demanded that a claim without its trace names no configuration. They now demand the right one. |
 

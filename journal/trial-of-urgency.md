@@ -58,4 +58,4 @@ The 100 revisions of seed 1 took 160 processor seconds from an empty store, and 
 ## Limits
 
 - If only an urgent switch keeps a claim true, each edit that can influence that switch is still unsure.
-- The urgent switches of a new mode are still judged by the texts alone.
+- A new mode whose urgent switch leads out of a claim's sight is unsure by the texts alone. Its other urgent switches are [tried](bugs/break7-gaps-and-cost-of-the-wider-trial.md).

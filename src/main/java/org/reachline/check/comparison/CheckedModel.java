@@ -49,6 +49,7 @@ final class CheckedModel {
             .flatMap(warning -> warning.subjects().stream())
             .flatMap(subject -> Stream.ofNullable(subject.configuration()))
             .collect(Collectors.toSet()));
+    private final Supplier<Set<String>> still = Suppliers.memoize(this::withoutEdges);
 
     CheckedModel(Sources sources, Result result) {
         parsed = ModelReader.parse(sources);
@@ -94,6 +95,15 @@ final class CheckedModel {
                 .flatMap(change -> change.guard().places())
                 .distinct()
                 .map(place -> nets().get(configuration).places().get(place).name());
+    }
+
+    /** Returns the full paths of what the urgent switches from a configuration keep. */
+    Stream<String> keptAtOnce(int configuration) {
+        return urgentFrom(configuration)
+                .flatMap(change -> change.kept().stream())
+                .map(kept ->
+                        nets().get(configuration).places().get(kept.source()).name())
+                .distinct();
     }
 
     Stream<Switch> switchesTo(int configuration) {
@@ -167,8 +177,21 @@ final class CheckedModel {
         return isComplete() ? surelyEntered() : indexes.keySet();
     }
 
+    boolean mayMove(String configuration) {
+        return !still.get().contains(configuration);
+    }
+
     boolean mayCycleInNoTime(String configuration) {
         return cycling.get().contains(configuration);
+    }
+
+    private Set<String> withoutEdges() {
+        return result instanceof Result.Complete complete
+                ? complete.configurations().stream()
+                        .filter(row -> row.edges().signum() == 0)
+                        .map(row -> row.name())
+                        .collect(Collectors.toSet())
+                : Set.of();
     }
 
     List<Warning> warnings() {

@@ -83,17 +83,11 @@ final class Escapes implements Extent {
                 .obligations(Kind.WATCH, goesOnIn, readings.awaitsInstances());
     }
 
-    /** For a built-in rule, which watches all instances. Only the switches that take some to where it does not bind count. */
-    static Obligation toAllowance(CheckedModel side, Obligation rule, IntPredicate binds) {
-        Watch watch = new Watch(side, rule, List.of(), _ -> false);
-        return watch.obligation(Kind.URGENCY, () -> binds.test(watch.home()) ? watch.outOf(binds) : Stream.empty());
-    }
-
-    /** For a built-in rule that any urgent switch may help to keep, if it is at risk at all. */
-    static Obligation fromRisk(CheckedModel side, Obligation rule, BooleanSupplier isAtRisk) {
-        Watch watch = new Watch(side, rule, List.of(), _ -> false);
-        return watch.obligation(
-                Kind.URGENCY, () -> isAtRisk.getAsBoolean() ? side.urgentFrom(watch.home()) : Stream.empty());
+    /** For a built-in rule against jams, which watches all that urgent switches keep. Only those that take it to where a jam passes count. */
+    static Obligation toAllowance(CheckedModel side, Obligation rule, IntPredicate passesJams) {
+        List<String> kept = side.keptAtOnce(side.indexOf(rule.where())).toList();
+        Watch watch = new Watch(side, rule, kept, _ -> false);
+        return watch.obligation(Kind.URGENCY, () -> watch.outOf(passesJams.negate()));
     }
 
     private record Watch(
@@ -172,12 +166,25 @@ final class Escapes implements Extent {
                         && after.extent() instanceof Escapes own
                         && own.asked.covers(old.asked)
                         && (before.kind() == Kind.URGENCY || areAmong(own.guards(), old.guards()))
-                ? Optional.ofNullable(after.finding())
-                        .map(finding -> new UrgencyTrial.Doubt(
-                                finding.rule(),
-                                own.escapes.get().stream()
-                                        .allMatch(escape -> escape.isAskedFor().getAsBoolean())))
+                ? own.doubtOf(after)
                 : Optional.empty();
+    }
+
+    /** Returns what a trial has to settle of an obligation that is new in its configuration, whose switches may restart what it watches. */
+    static Optional<UrgencyTrial.Doubt> doubt(Obligation fresh) {
+        return fresh.extent() instanceof Escapes own
+                        && own.escapes.get().stream()
+                                .anyMatch(escape -> !escape.change().kept().isEmpty())
+                ? own.doubtOf(fresh)
+                : Optional.empty();
+    }
+
+    private Optional<UrgencyTrial.Doubt> doubtOf(Obligation owner) {
+        return Optional.ofNullable(owner.finding())
+                .map(finding -> new UrgencyTrial.Doubt(
+                        finding.rule(),
+                        escapes.get().stream()
+                                .allMatch(escape -> escape.isAskedFor().getAsBoolean())));
     }
 
     private List<Set<HashCode>> guards() {

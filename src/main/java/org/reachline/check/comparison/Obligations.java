@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
@@ -24,6 +25,8 @@ import org.reachline.model.language.text.RequiredEvent;
  * edit. All else is an obligation.
  */
 final class Obligations {
+    private static final List<Allowance> AGAINST_JAMS = List.of(Allowance.DEADLOCK, Allowance.NO_STANDSTILL);
+
     private Obligations() {}
 
     /** The pattern names every part of a model, so that one cannot be added without saying here what it obliges to. */
@@ -100,26 +103,32 @@ final class Obligations {
         return watched(claim, Stream.concat(claim.reads().stream(), senders).toList(), Kind.EVENT_WATCH, side);
     }
 
-    /** Returns what the built-in rules ask of a configuration's urgent switches, which can keep a line from showing that it stops. */
-    static Stream<Obligation> builtInWatches(CheckedModel side, String net) {
+    /**
+     * Returns what the built-in rules against jams ask of a configuration's urgent switches. One jam can be a deadlock here and a standstill
+     * there. Where no step follows a switch, its guard says what a planned end is.
+     */
+    static Stream<Obligation> jamWatches(CheckedModel side, String net) {
         FindingRules rules = side.parsed.findingRules();
-        return Stream.concat(
-                Stream.of(Allowance.DEADLOCK, Allowance.NO_STANDSTILL)
-                        .map(what -> Escapes.toAllowance(
-                                side,
-                                rule(what, net),
-                                index -> !rules.allows(
-                                        what, side.nets().get(index).name()))),
-                Stream.of(Escapes.fromRisk(
-                        side,
-                        rule(Allowance.NO_TIME_LOCK, net),
-                        () -> !rules.allows(Allowance.NO_TIME_LOCK, net) && side.mayCycleInNoTime(net))));
+        List<Allowance> binding =
+                AGAINST_JAMS.stream().filter(what -> !rules.allows(what, net)).toList();
+        IntPredicate passesJams = index -> {
+            String other = side.nets().get(index).name();
+            return binding.stream().anyMatch(what -> rules.allows(what, other)) && side.mayMove(other);
+        };
+        return AGAINST_JAMS.stream()
+                .map(what ->
+                        Escapes.toAllowance(side, rule(what, net), binding.contains(what) ? passesJams : _ -> false));
+    }
+
+    /** Returns the demand that time does not lock in a configuration once its switches may wait. */
+    static Obligation timeLockWatch(String net) {
+        return rule(Allowance.NO_TIME_LOCK, net);
     }
 
     private static Obligation rule(Allowance what, String net) {
         boolean isDeadlock = what == Allowance.DEADLOCK;
         return new Obligation(
-                Kind.NOT_ALLOWED,
+                Kind.URGENCY,
                 isDeadlock ? "the ban on deadlocks" : what.word(),
                 digest(what.word()),
                 Extent.WHOLE,

@@ -21,6 +21,7 @@ import org.reachline.check.comparison.UrgencyTrial.Subject;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.ModuleDemands;
 import org.reachline.semantics.warning.Phrases;
 
@@ -52,7 +53,10 @@ final class Weakenings {
         edited = Set.copyOf(edits.modules());
         if (!sameModel) {
             compareConfigurations();
-            compareGaps();
+            if (!compareGaps()) {
+                doubtNewSites();
+            }
+            doubtNewCycles();
         }
         ModuleDemands modules = old.text.demands();
         Set<String> touched = modules.withUsers(edited);
@@ -82,8 +86,8 @@ final class Weakenings {
             if (old.has(name)
                     && revised.urgentFrom(revised.indexOf(name)).findAny().isPresent()) {
                 compare(
-                        Obligations.builtInWatches(old, name).toList(),
-                        new ObligationSet(Obligations.builtInWatches(revised, name)),
+                        Obligations.jamWatches(old, name).toList(),
+                        new ObligationSet(Obligations.jamWatches(revised, name)),
                         told);
             }
         }
@@ -107,14 +111,13 @@ final class Weakenings {
         }
     }
 
-    /** Holds a configuration to its base's invariants, and to whatever else its base has from the old model. */
-    private void compareGaps() {
+    /** Holds a configuration to its base's invariants, and to whatever else its base has from the old model. Tells whether any fails that. */
+    private boolean compareGaps() {
         Set<String> wereEntered = old.surelyEntered();
         Set<List<Object>> oldGaps = InheritanceGaps.in(old, wereEntered).stream()
                 .map(Weakenings::identity)
                 .collect(Collectors.toSet());
-        Set<HashCode> oldMeanings =
-                old.obligations().all().stream().map(Obligation::meaning).collect(Collectors.toSet());
+        Set<HashCode> oldMeanings = oldMeanings();
         Map<List<?>, Kind> firstKinds = new HashMap<>();
         for (Gap gap : InheritanceGaps.in(revised, revised.surelyEntered())) {
             Obligation lacked = gap.lacked();
@@ -129,6 +132,44 @@ final class Weakenings {
                 statements.put(revised.obligations().lossOf(lacked, gap.where()), gap.where());
             }
         }
+        return !firstKinds.isEmpty();
+    }
+
+    /** An old claim may come to a further configuration, whose urgent switches no old one has vouched for. */
+    private void doubtNewSites() {
+        Set<HashCode> oldMeanings = oldMeanings();
+        Set<String> entered = revised.surelyEntered();
+        Stream<Obligation> claims = revised.obligations().all().stream()
+                .filter(one -> one.kind() == Kind.URGENCY && entered.contains(one.where()))
+                .filter(one -> oldMeanings.contains(one.meaning())
+                        && old.obligations().withMeaningOf(one, one.where()).isEmpty());
+        Stream<Obligation> rules = revised.names().stream()
+                .filter(name -> entered.contains(name) && !old.has(name))
+                .flatMap(name -> Obligations.jamWatches(revised, name));
+        Stream.concat(claims, rules).forEach(one -> Escapes.doubt(one).ifPresent(doubt -> doubt(one, doubt)));
+    }
+
+    /** Only an urgent switch may keep a new loop that takes no time from locking time. */
+    private void doubtNewCycles() {
+        for (String name : revised.names()) {
+            if (revised.mayCycleInNoTime(name)
+                    && !old.mayCycleInNoTime(name)
+                    && !revised.parsed.findingRules().allows(Allowance.NO_TIME_LOCK, name)
+                    && revised.urgentFrom(revised.indexOf(name)).findAny().isPresent()) {
+                doubt(Obligations.timeLockWatch(name), new Doubt(Allowance.NO_TIME_LOCK.word(), false));
+            }
+        }
+    }
+
+    private void doubt(Obligation one, Doubt doubt) {
+        if (!cleared.contains(new Subject(one))) {
+            doubts.put(new Subject(one), doubt);
+            statements.put(one.loss(true), one.where());
+        }
+    }
+
+    private Set<HashCode> oldMeanings() {
+        return old.obligations().all().stream().map(Obligation::meaning).collect(Collectors.toSet());
     }
 
     private static List<Object> identity(Gap gap) {

@@ -1,10 +1,13 @@
 package org.reachline.check.comparison;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
-import org.reachline.check.RevisionComparison;
+import org.reachline.check.RevisionComparison.Verdict;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
@@ -37,9 +40,17 @@ final class RevisionGate implements AutoCloseable {
                 .join();
     }
 
-    RevisionComparison.Verdict verdict(String old, String revised) {
+    Verdict verdict(String old, String revised) {
         Result result = compare(old, revised);
         return result.against().verdict(result.status());
+    }
+
+    /** The hiding revision has no finding of its own, but has one once nothing is urgent. */
+    void assertPassesAndHides(String old, String harmless, String hiding) {
+        assertThat(verdict(old, harmless)).as("the harmless edit").isEqualTo(Verdict.NOTHING_NEW);
+        assertThat(Findings.of(check(hiding))).isEmpty();
+        assertThat(verdict(old, hiding.replace("urgent ", ""))).isEqualTo(Verdict.NEW);
+        assertThat(verdict(old, hiding)).as("the hidden fault").isEqualTo(Verdict.UNSURE);
     }
 
     Result check(String text) {

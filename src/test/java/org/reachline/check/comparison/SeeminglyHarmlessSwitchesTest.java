@@ -1,7 +1,5 @@
 package org.reachline.check.comparison;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -10,8 +8,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.check.Findings;
-import org.reachline.check.RevisionComparison.Verdict;
 
 /** An urgent switch hides a fault although the claim also stands where it leads. Each fault shows once nothing is urgent. */
 final class SeeminglyHarmlessSwitchesTest {
@@ -171,48 +167,28 @@ final class SeeminglyHarmlessSwitchesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"deadlock", "no_standstill"})
-    void aJamMovesToAModeThatAllowsIt(String rule) {
-        String old = """
-                module Shift { place early = 1, over  transition end : early[30, 30] -> over }
-                module Press { place idle = 1, busy, room = 2, chips
-                  transition start : idle[1, 1] -> busy when chips < 3  transition finish : busy[3, 3] -> idle
-                  transition shed : room -> chips on finish }
-                configuration Day { instance press : Press  instance shift : Shift }
-                configuration Night { instance press : Press }
-                urgent switch dusk : Day -> Night when shift.over and press.busy keep press
-                allow %s in Night
-                initial Day
-                """.formatted(rule);
-        if (!rule.equals("deadlock")) {
-            old += "switch away : Day -> Day when press.chips >= 3 keep all  switch back : Night -> Night keep all";
-        }
-        String shorter = old.replace("early[30, 30]", "early[5, 5]");
-        assertPassesAndHides(old, shorter, shorter.replace("room = 2", "room = 3"));
-    }
-
-    @Test
-    void aLoopThatTakesNoTimeComesBeforeAnOverflow() {
-        String old = MODULES + """
-                module Button { place up = 1, down  anytime transition push : up -> down }
-                configuration Day extends Base { instance button : Button  invariant rule : press.chips <= 2 }
-                urgent switch reset : Day -> Day when button.down
+    @ValueSource(strings = {"module", "top level"})
+    void aNewModeEndsBeforeItsFaultShows(String site) {
+        String old = MODULES.replace("room = 2", "room = 3")
+                + """
+                module Eye { input condition full  place blind = 1, seen  transition see : blind -> seen when full %s }
+                configuration Day extends Base { instance eye : Eye }
+                configuration Night extends Day { }
+                switch dusk : Day -> Night keep all
+                """.formatted(site.equals("module") ? "invariant calm : blind" : "")
+                + (site.equals("module") ? "" : "property calm : AG eye.blind\n");
+        String evening = old.replace("early[30, 30]", "early[5, 5]") + """
+                configuration Evening extends Day { instance shift : Shift }
+                switch tea : Day -> Evening
+                urgent switch late : Evening -> Night when shift.over keep all
                 """;
-        String warming =
-                old.replace("place lit = 1", "place lit = 1, cold = 1, hot  transition warm : cold[9, 9] -> hot");
         assertPassesAndHides(
-                old,
-                warming,
-                warming.replace("-> hot", "-> hot  transition flicker : hot -> hot")
-                        .replace("room = 2", "room = 3"));
+                old, evening, evening.replace("shift : Shift", "shift : Shift  connect press.overfull -> eye.full"));
     }
 
     private void assertPassesAndHides(String old, String harmless, String hiding) {
         try (RevisionGate gate = new RevisionGate(folder)) {
-            assertThat(gate.verdict(old, harmless)).as("the harmless edit").isEqualTo(Verdict.NOTHING_NEW);
-            assertThat(Findings.of(gate.check(hiding))).isEmpty();
-            assertThat(gate.verdict(old, hiding.replace("urgent ", ""))).isEqualTo(Verdict.NEW);
-            assertThat(gate.verdict(old, hiding)).as("the hidden fault").isEqualTo(Verdict.UNSURE);
+            gate.assertPassesAndHides(old, harmless, hiding);
         }
     }
 }

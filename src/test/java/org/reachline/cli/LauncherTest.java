@@ -183,6 +183,16 @@ class LauncherTest {
     }
 
     @Test
+    void theCollectorStartsNoThreadOnceTheCommandRuns() throws Exception {
+        String options = "REACHLINE_JAVA_OPTIONS=-XX:ActiveProcessorCount=4 -Xlog:gc+task=trace:file="
+                + folder.resolve("collector.log");
+        launch(List.of("env", options, "./reachline"), "check", pusher).expect(1);
+
+        assertThat(Files.readAllLines(folder.resolve("collector.log")).getFirst())
+                .endsWith("using 4 out of 4 workers");
+    }
+
+    @Test
     void aQueryHasTheHeapOfACheck() throws Exception {
         String script = "REACHLINE_JAVA_OPTIONS=-XX:+PrintFlagsFinal ./reachline query \"$0\" deadlock --memory 8m 2>&1"
                 + " | grep -w MaxHeapSize";

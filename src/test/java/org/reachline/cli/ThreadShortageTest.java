@@ -132,6 +132,9 @@ class ThreadShortageTest {
         command.command(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
+                // As the launcher has it
+                "-XX:+UseParallelGC",
+                "-XX:-UseDynamicNumberOfGCThreads",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),

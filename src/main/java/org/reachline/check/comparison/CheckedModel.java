@@ -9,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -188,7 +189,7 @@ final class CheckedModel {
     private Set<String> withoutEdges() {
         return result instanceof Result.Complete complete
                 ? complete.configurations().stream()
-                        .filter(row -> row.edges().signum() == 0)
+                        .filter(row -> BigInteger.ZERO.equals(row.edges()))
                         .map(row -> row.name())
                         .collect(Collectors.toSet())
                 : Set.of();

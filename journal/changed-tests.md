@@ -165,3 +165,5 @@ Any earlier merge excused a cancellation, even one that was made before that mer
 The test now demands an ending that was made while the job stood for that submission, and that a submission which was merged before opens no ended job.
 Seeds 1 to 3 never reach that case, so 5 and 7 were added, which fail without the fix. Seeds 1 to 24 pass with it.
 Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merged-submission.md).
+| `FenceWatch` | It passes over noted endings that are no answers. Another model found it as strict, but it checks nothing of a stale attempt's ending that is no answer. |
+| `ThreadShortageTest` | Its lack [lasts a minute again](bugs/api-deaf-after-lack-of-threads.md). Its processes have the [launcher's collector](bugs/break7-collector-hangs-without-thread.md), which nobody else has checked. |

@@ -13,9 +13,9 @@ These follow the [third checks](third-checks-of-0.6.0.md), and tested 2bf1a1e8. 
 
 **The audit's breaches.** An answer without reuse is left out of the catalog while the members' disks are full, and its checkpoints are deleted all the same. Once the leader and the driver are lost, the task starts over.
 We had taken that for a lost first checkpoint. A fix wrote small answers anyway, and kept the checkpoints of large ones. With it, seed 505 passed and seed 503 had one breach. Two cases of `SimulatedNightTest` failed, so it was [mended first](bugs/audit-answered-task-starts-over.md).
-The breach of seed 503 was [a trace that found no room](bugs/audit-older-checkpoints-crowd-out-trace.md). With both fixes, both seeds were started once more, with `--faults 60`, side by side on eight cores. Neither had ended when this was written.
+The breach of seed 503 was [a trace that found no room](bugs/audit-older-checkpoints-crowd-out-trace.md). With both fixes, both seeds were started once more, with `--faults 60`, side by side on eight cores. Both kept every promise, each with 56 restarts held to the last checkpoint.
 
-## Also built, and not landed
+## Also built, and landed [later](fifth-checks-of-0.6.0.md)
 
 - For the catalog: a cancellation after a merge hides a complete result, `status` omits merged copies, 0.5.0 ends an upgraded catalog's tokens, and the API stays silent after a minute without threads.
   The 10 s of `ThreadShortageTest` hide the last. With the minute restored and the fix in place, that test failed in the whole suite. `MergeHistoryTest` was eased in one clause, which nobody checked.

@@ -6,4 +6,4 @@ Case `break7-collector-hangs-without-thread`, found by a tester, a model. 0.5.0 
 - **Cause:** Java starts its collector's further threads inside a pause. If that fails, the pause never ends.
 - **Fix:** The launcher has them all start with the process. `ThreadShortageTest` now gives its processes the launcher's collector too.
 - **Test:** `LauncherTest.theCollectorStartsNoThreadOnceTheCommandRuns`. Without the fix, that log begins with one thread of four.
-- **Cost:** Every collection uses all those threads. See the [fifth checks](../fifth-checks-of-0.6.0.md) for the timing.
+- **Cost:** Every collection uses all those threads. That was not timed by itself.

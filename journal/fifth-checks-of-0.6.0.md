@@ -11,6 +11,8 @@ These follow the [fourth checks](fourth-checks-of-0.6.0.md), whose commit [faile
 | A check in a passing lack of threads, 300 times under load | All verdicts. A tester then found a hang of the collector. |
 | The audit, seeds 503 and 505, before the last fixes to merges, the gate and the launcher | Every promise was kept. The runs shared eight cores, and ended 314 and 342 jobs. |
 | `compare.py` against 0.5.0, before the last two fixes to searches | All 59 answers right. It exited 1 for four slower models on a loaded machine, which were within its limit alone. |
+| A night of 60 revisions against 0.5.0, on 73d91092, three runs each | Equal counts and numbers of verdicts. Medians of 6.64 s, and 6.62 s for 0.5.0. |
+| A new tester's record of 246 jobs, on 73d91092 | One flagged `submit` that failed while all members were down, which the tester found to be allowed. It also found two bugs in the last fixes, which are open. |
 
 One fix for the engines was dropped: shared scratch tables saved only a constant factor of the heap.
 

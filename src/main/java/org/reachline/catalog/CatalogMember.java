@@ -120,6 +120,13 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         return runner.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
     }
 
+    /** Tells whether a power cut would take nothing from this member's log. */
+    boolean hasSyncedLog() {
+        return runner.replica()
+                .filter(replica -> replica.hasSynced(Long.MAX_VALUE))
+                .isPresent();
+    }
+
     @Override
     public synchronized Optional<Lead> lead() {
         Replica replica = runner.replica().orElse(null);

@@ -262,7 +262,7 @@ class ChangingMembersTortureTest {
         start(group, stopped(group, order));
     }
 
-    /** Writes for a while, checks all that was acknowledged, and waits until every member holds it. */
+    /** Writes for a while, checks all that was acknowledged, and waits until every member has it on disk. */
     private void settle(TestGroup group) {
         awaitTrue(() -> names().stream()
                 .allMatch(name -> group.member(name).caughtUp()
@@ -271,6 +271,7 @@ class ChangingMembersTortureTest {
         write(group, 50);
         group.put("settled", "yes");
         names().forEach(group::awaitCaughtUp);
+        awaitTrue(() -> names().stream().allMatch(name -> group.member(name).hasSyncedLog()));
     }
 
     private void write(TestGroup group, int steps) {

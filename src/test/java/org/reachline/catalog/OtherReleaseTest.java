@@ -2,6 +2,7 @@ package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
@@ -28,6 +29,7 @@ import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReservedPorts;
 
@@ -53,16 +55,29 @@ class OtherReleaseTest {
     @Test
     void norDoesItGoOnWithoutThemWhereOneMemberIsUpgraded() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            assertThatThrownBy(() -> recoverBeside(server, false)).hasMessageContainingAll("[b]", "another release");
+            assertThatThrownBy(() -> recoverBeside(server, false, ""))
+                    .hasMessageContainingAll("[b]", "another release");
         }
     }
 
     @Test
     void aProxyWhoseNodeIsGoneIsNoNodeOfAnotherRelease() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            assertThat(recoverBeside(server, true).members())
+            assertThat(recoverBeside(server, true, "").members())
                     .extracting(Peer::name)
                     .containsExactly("a");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "whatever refuses the greeting is taken for another release",
+            failsWith = "beside a web server")
+    void norIsAnotherProgramAtALostMembersAddress() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            assertThatCode(() -> recoverBeside(server, false, "HTTP/1.0 400 Bad Request\r\n\r\n"))
+                    .as("a recovery beside a web server")
+                    .doesNotThrowAnyException();
         }
     }
 
@@ -134,9 +149,9 @@ class OtherReleaseTest {
     }
 
     /** Recovers the members a, which runs, and b, whose server hangs up on each link: at once, or at its first byte. */
-    private Recovery recoverBeside(ServerSocket server, boolean hangsUpAtOnce)
+    private Recovery recoverBeside(ServerSocket server, boolean hangsUpAtOnce, String lastWords)
             throws IOException, InterruptedException {
-        Thread.ofPlatform().daemon().start(() -> hangUp(server, hangsUpAtOnce));
+        Thread.ofPlatform().daemon().start(() -> hangUp(server, hangsUpAtOnce, lastWords));
         String host = server.getInetAddress().getHostAddress();
         Peer running = new Peer("a", host, ReservedPorts.take(1), "machine");
         List<Peer> members = List.of(running, new Peer("b", host, server.getLocalPort(), "machine"));
@@ -151,13 +166,14 @@ class OtherReleaseTest {
         }
     }
 
-    private static void hangUp(ServerSocket server, boolean atOnce) {
+    private static void hangUp(ServerSocket server, boolean atOnce, String lastWords) {
         try {
             while (true) {
                 Socket link = server.accept();
                 Thread.ofPlatform().daemon().start(() -> {
                     try (link) {
                         if (atOnce || link.getInputStream().read() >= 0) {
+                            link.getOutputStream().write(lastWords.getBytes(UTF_8));
                             link.shutdownOutput();
                         }
                         var _ = link.getInputStream().readAllBytes();

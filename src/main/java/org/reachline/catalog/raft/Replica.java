@@ -184,12 +184,17 @@ public final class Replica implements AutoCloseable {
         return caughtUp && failure().isEmpty();
     }
 
-    /** The log's end is that in memory, which a stop can still take back. A later leader may have cut the log below the floor. */
+    /** A later leader may have cut the log below the floor. */
     private boolean hasSyncedFloor() {
+        return hasSynced(guard.floor().log().index());
+    }
+
+    /** Whether its log is on disk up to an index, or to its end. That end is in memory, and a stop can still take it back. */
+    public boolean hasSynced(long index) {
         try {
             long synced = Math.max(
                     machine.snapshotPosition().index(), division.getRaftLog().getFlushIndex());
-            return synced >= Math.min(guard.floor().log().index(), last().index());
+            return synced >= Math.min(index, last().index());
         } catch (IllegalStateException logHasClosed) {
             return false;
         }

@@ -61,6 +61,20 @@ final class HiddenJamsTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "a mode in which nothing happens counts as an end that its guard defines",
+            failsWith = "the hidden fault")
+    void aJamIsCutShortByAModeThatBrakesThePress() {
+        String brake = "instance brake : Brake  connect brake.holds -> press.braked";
+        String old = SHIFTS.formatted("", brake, "deadlock")
+                        .replace("output event made", "input condition braked  output event made")
+                        .replace("busy[3, 3] -> idle", "busy[3, 3] -> idle when not braked")
+                + "module Brake { output condition holds = shut  place shut = 1 }";
+        String shorter = old.replace("Shift(30)", "Shift(5)");
+        gate.assertPassesAndHides(old, shorter, shorter.replace("Press(2)", "Press(3)"));
+    }
+
+    @Test
     void aNewModeHandsItsJamOn() {
         String old = SHIFTS.formatted("", "", "deadlock")
                         .replace("when chips < 3", "when chips < 2 or not hot")

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.platform.time.Durations;
 import org.reachline.tools.bench.AnswerAudit;
 import org.reachline.tools.bench.FaultPlan;
 import org.reachline.tools.bench.LeaderBench;
@@ -110,8 +111,8 @@ final class BenchCommand {
                 description = "Do this to a node on this machine: half, slow, stutter, stop or kill.")
         private @Nullable NodeFault kind;
 
-        @Option(names = "--fault-after", paramLabel = "SECONDS", description = "When. Default: 15.")
-        private int afterSeconds = 15;
+        @Option(names = "--fault-after", paramLabel = "DURATION", description = "When. Default: 15s.")
+        private Duration after = Duration.ofSeconds(15);
 
         @Option(
                 names = "--fault-node",
@@ -120,7 +121,7 @@ final class BenchCommand {
         private @Nullable String node;
 
         FaultPlan plan() {
-            return new FaultPlan(kind, Duration.ofSeconds(afterSeconds), node);
+            return new FaultPlan(kind, after, node);
         }
     }
 
@@ -175,15 +176,20 @@ final class BenchCommand {
                     List<PeerPlan.Kind> peers,
             @Option(
                             names = "--peer-limit",
-                            paramLabel = "SECONDS",
+                            paramLabel = "DURATION",
+                            defaultValue = "0",
                             description = "Stop a peer's search after so long. Needs 'timeout' on the PATH.")
-                    int peerLimitSeconds,
+                    Duration peerLimit,
             @Option(names = "--no-peer", description = "Leave all peers out.") boolean noPeer,
             @Mixin Fault fault,
             @Mixin Common common)
             throws IOException, InterruptedException {
         return exitCode(new ModelBench(model, common.setup(), common.savedAnswers(null), out())
-                .run(repeats, reuse, new PeerPlan(noPeer ? List.of() : peers, peerLimitSeconds), fault.plan()));
+                .run(
+                        repeats,
+                        reuse,
+                        new PeerPlan(noPeer ? List.of() : peers, (int) Math.ceil(Durations.toSeconds(peerLimit))),
+                        fault.plan()));
     }
 
     @Command(

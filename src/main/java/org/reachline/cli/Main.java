@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.DurationConverter;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
@@ -83,6 +85,7 @@ public final class Main {
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)
                     .registerConverter(Path.class, new PathConverter())
+                    .registerConverter(Duration.class, new DurationConverter())
                     .setExecutionStrategy(Main::execute)
                     .setParameterExceptionHandler((failure, given) -> refuse(failure, given, err))
                     .setExecutionExceptionHandler((failure, command, parsed) -> CommandFailures.report(failure, err))

@@ -1,8 +1,10 @@
 package org.reachline.cli.option;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.web.JobOptions;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.time.Durations;
 import picocli.CommandLine.Option;
 
 /** The options that say how a model is checked. */
@@ -39,16 +41,17 @@ public final class CheckFlags {
 
     @Option(
             names = "--checkpoint-every",
-            paramLabel = "SECONDS",
+            paramLabel = "DURATION",
             description =
-                    "The least time between the checkpoints of an exploration, halved on several nodes. Large ones are further apart, so that they take about a tenth of the time at most. Default: 5.")
-    private @Nullable Double checkpointSeconds;
+                    "The least time between the checkpoints of an exploration, halved on several nodes. Large ones are further apart, so that they take about a tenth of the time at most. Default: 5s.")
+    private @Nullable Duration checkpointEvery;
 
     @Option(
             names = "--time-limit",
-            paramLabel = "SECONDS",
-            description = "End a model's check this long after it was read, with its findings and verdicts so far.")
-    private @Nullable Double timeLimitSeconds;
+            paramLabel = "DURATION",
+            description =
+                    "End a model's check this long after it was read, with its findings and verdicts so far: 90 (seconds), 15m, 2h or 1d.")
+    private @Nullable Duration timeLimit;
 
     @Option(
             names = "--keep-graph",
@@ -58,7 +61,18 @@ public final class CheckFlags {
 
     public CheckOptions options() {
         return new JobOptions(
-                        !noReuse, method, spread, maxStates, failFast, checkpointSeconds, timeLimitSeconds, keepGraph)
+                        !noReuse,
+                        method,
+                        spread,
+                        maxStates,
+                        failFast,
+                        seconds(checkpointEvery),
+                        seconds(timeLimit),
+                        keepGraph)
                 .resolve();
+    }
+
+    private static @Nullable Double seconds(@Nullable Duration duration) {
+        return duration == null ? null : Durations.toSeconds(duration);
     }
 }

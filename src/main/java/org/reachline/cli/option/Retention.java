@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.time.Durations;
 import picocli.CommandLine.Option;
 
 /** How long a cluster keeps the jobs that have ended. */
@@ -14,20 +15,22 @@ public final class Retention {
     @Option(
             names = "--retention-days",
             paramLabel = "DAYS",
+            converter = DurationConverter.OfDays.class,
             description =
                     "For how many days of the cluster's running time ended jobs are kept. Default: as before, or 30.")
-    private @Nullable Double days;
+    private @Nullable Duration kept;
 
     public Optional<Duration> given() {
-        return Optional.ofNullable(days)
+        return Optional.ofNullable(kept)
                 .map(_ -> Duration.ofSeconds(
                         (long) Math.ceil(daysOr(0) * Duration.ofDays(1).toSeconds())));
     }
 
     public double daysOr(double otherwise) {
-        if (days == null) {
+        if (kept == null) {
             return otherwise;
         }
+        double days = Durations.toSeconds(kept) / Duration.ofDays(1).toSeconds();
         checkArgument(days > 0 && days <= LONGEST_DAYS, "--retention-days must be above 0, and at most 36500");
         return days;
     }

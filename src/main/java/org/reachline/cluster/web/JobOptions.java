@@ -2,6 +2,7 @@ package org.reachline.cluster.web;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -22,6 +23,9 @@ public record JobOptions(
         @Nullable Double checkpointSeconds,
         @Nullable Double timeLimitSeconds,
         @Nullable Boolean keepGraph) {
+    /** No check can tell a longer time from this one, which timers can still count in nanoseconds. */
+    private static final Duration FOR_EVER = Duration.ofDays(36_500);
+
     static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null, null, null);
 
     static JobOptions of(CheckOptions options) {
@@ -62,7 +66,7 @@ public record JobOptions(
     }
 
     private static long millis(double seconds) {
-        return Math.clamp(Math.round(seconds * 1000), 1, Integer.MAX_VALUE);
+        return Math.clamp(Math.round(seconds * 1000), 1, FOR_EVER.toMillis());
     }
 
     private static CheckOptions.Method method(String word) {

@@ -1,0 +1,2 @@
+/** Reads durations and time zones as users write them. */
+package org.reachline.platform.time;

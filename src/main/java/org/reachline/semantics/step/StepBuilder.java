@@ -17,7 +17,7 @@ import org.reachline.platform.concurrent.Interruption;
  * <p>Most starts lead into few dead ends, or none. One that leads into many goes on with a {@link CrowdingSearch} before
  * each branch. That changes neither the completions nor their order.
  */
-final class StepBuilder {
+public final class StepBuilder {
     private static final int DECISIONS_PER_POLL = 16;
 
     /** A start may lead into so many dead ends, and some more for each step, before it looks ahead. */
@@ -51,7 +51,7 @@ final class StepBuilder {
     private final @Nullable TokenReads reads;
 
     /** {@code inWindow} tells whether the clock of a timed arc's place lies in its interval. */
-    StepBuilder(IndexedNet net, Predicate<Take> inWindow, @Nullable TokenReads reads) {
+    public StepBuilder(IndexedNet net, Predicate<Take> inWindow, @Nullable TokenReads reads) {
         this.reads = reads;
         this.net = net;
         this.inWindow = inWindow;
@@ -65,12 +65,12 @@ final class StepBuilder {
 
     /** Receives the first {@code count} transitions of an array that is reused, and returns whether to go on. */
     @FunctionalInterface
-    interface Completion {
+    public interface Completion {
         boolean accept(int[] transitions, int count);
     }
 
     /** Sets the marking in which the set must be feasible. The set is empty. */
-    void moveTo(int[] marking) {
+    public void moveTo(int[] marking) {
         this.marking = marking;
     }
 
@@ -80,7 +80,7 @@ final class StepBuilder {
     }
 
     /** Whether the tokens suffice for the set and this transition. */
-    boolean hasTokensFor(int transition) {
+    public boolean hasTokensFor(int transition) {
         for (Take take : net.arcs(transition).takes()) {
             if (!holds(take.place(), taken[take.place()] + take.weight())) {
                 return false;
@@ -111,20 +111,20 @@ final class StepBuilder {
         return test.holds(marking);
     }
 
-    void push(int transition) {
+    public void push(int transition) {
         members[size++] = transition;
         isMember[transition] = true;
         addTakes(transition, taken, 1);
     }
 
-    void pop() {
+    public void pop() {
         int transition = members[--size];
         isMember[transition] = false;
         addTakes(transition, taken, -1);
     }
 
     /** Visits the steps that start with the set, and returns whether the visitor wants more. */
-    boolean complete(Completion visitor) {
+    public boolean complete(Completion visitor) {
         findCandidates();
         freeDeadEnds = FREE_DEAD_ENDS;
         boolean more = decide(0, visitor);

@@ -1,0 +1,215 @@
+package org.reachline.walk;
+
+import static org.reachline.semantics.step.WaitRange.FOREVER;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.reachline.model.Formula;
+import org.reachline.model.Transition.Put;
+import org.reachline.model.Transition.Take;
+import org.reachline.semantics.step.IndexedNet;
+import org.reachline.semantics.step.WaitRange;
+
+/**
+ * The spontaneous transitions that are feasible after some wait, each with its window and the moment at which the walk means
+ * to fire it. Times count from the walk's start. A step updates only the transitions that read its places. One thread uses
+ * it at a time.
+ */
+final class WalkAgenda {
+    private static final int ABSENT = -1;
+
+    private final WalkState state;
+
+    /** For each transition, its entry or {@link #ABSENT}. The other arrays are by entry. */
+    private final int[] entries;
+
+    private final int[] transitions;
+    private final long[] openings;
+    private final long[] closings;
+    private final long[] dueTimes;
+
+    /** Each lies in the window and not after the due time, or is {@link WaitRange#FOREVER} if the transition is left alone. */
+    private final long[] plans;
+
+    private int size;
+    private long firstPlan;
+    private boolean urgent;
+    private WalkHabits habits;
+    private SplittableRandom random;
+
+    WalkAgenda(WalkState state, int mostTransitions, WalkHabits habits, SplittableRandom random) {
+        this.state = state;
+        this.habits = habits;
+        this.random = random;
+        entries = new int[mostTransitions];
+        Arrays.fill(entries, ABSENT);
+        transitions = new int[mostTransitions];
+        openings = new long[mostTransitions];
+        closings = new long[mostTransitions];
+        dueTimes = new long[mostTransitions];
+        plans = new long[mostTransitions];
+    }
+
+    int size() {
+        return size;
+    }
+
+    int transition(int entry) {
+        return transitions[entry];
+    }
+
+    long plan(int entry) {
+        return plans[entry];
+    }
+
+    long opening(int entry) {
+        return Math.max(openings[entry], state.now());
+    }
+
+    boolean isOpen(int entry, long moment) {
+        return openings[entry] <= moment && moment <= closings[entry];
+    }
+
+    /** Returns the earliest plan, which is never past the state's last moment unless an urgent switch is open. */
+    long firstPlan() {
+        return firstPlan;
+    }
+
+    boolean isUrgent() {
+        return urgent;
+    }
+
+    void adopt(WalkHabits newHabits, SplittableRandom newRandom) {
+        habits = newHabits;
+        random = newRandom;
+    }
+
+    /** Lists and plans everything anew. */
+    void rebuild() {
+        while (size > 0) {
+            remove(size - 1);
+        }
+        for (int transition : state.net().indexed.spontaneous()) {
+            update(transition, true);
+        }
+        survey();
+    }
+
+    /** Catches up with a step that has just been fired. */
+    void afterStep(int[] step, int count) {
+        WalkNet net = state.net();
+        for (int index = 0; index < count; index++) {
+            for (Take take : net.takes[step[index]]) {
+                updateReaders(net, take.place());
+            }
+            for (Put put : net.puts[step[index]]) {
+                updateReaders(net, put.place());
+            }
+            if (net.takes[step[index]].length == 0 && entries[step[index]] != ABSENT) {
+                update(step[index], true);
+            }
+        }
+        survey();
+    }
+
+    private void updateReaders(WalkNet net, int place) {
+        for (int transition : net.takers[place]) {
+            update(transition, true);
+        }
+        for (int transition : net.testers[place]) {
+            update(transition, false);
+        }
+    }
+
+    private void update(int transition, boolean clockWasReset) {
+        IndexedNet net = state.net().indexed;
+        boolean enabled = net.isEnabled(transition, state.marking());
+        if (entries[transition] != ABSENT && (clockWasReset || !enabled)) {
+            remove(entries[transition]);
+        }
+        if (enabled && entries[transition] == ABSENT) {
+            add(net, transition);
+        }
+    }
+
+    private void add(IndexedNet net, int transition) {
+        long opening = state.now();
+        long closing = FOREVER;
+        for (Take take : net.timedTakes(transition)) {
+            long reset = state.resetTimes()[take.place()];
+            opening = Math.max(opening, reset + take.earliest());
+            closing = take.hasDeadline() ? Math.min(closing, reset + take.latest()) : closing;
+        }
+        if (opening <= closing) {
+            long due = WaitRange.due(net, transition, opening, closing);
+            entries[transition] = size;
+            transitions[size] = transition;
+            openings[size] = opening;
+            closings[size] = closing;
+            dueTimes[size] = due;
+            plans[size++] = due == FOREVER ? planAnytime(transition, opening, closing) : plan(transition, opening, due);
+        }
+    }
+
+    private long plan(int transition, long first, long last) {
+        if (first == last) {
+            return first;
+        }
+        if (random.nextDouble() < habits.inside()) {
+            return random.nextLong(first, last + 1);
+        }
+        return random.nextFloat() < habits.lateness()[state.net().habits[transition]] ? last : first;
+    }
+
+    /** Without a deadline, delays of all orders of magnitude are equally likely, up to those of the timers that matter. */
+    private long planAnytime(int transition, long opening, long closing) {
+        WalkNet net = state.net();
+        double chance = net.operators[transition] ? 1 - habits.neglect()[net.habits[transition]] : habits.faults();
+        if (random.nextDouble() >= chance) {
+            return FOREVER;
+        }
+        if (closing != FOREVER) {
+            return plan(transition, opening, closing);
+        }
+        long ownTimer = 0;
+        for (Take take : net.takes[transition]) {
+            ownTimer = Math.max(ownTimer, net.indexed.stop(take.place()));
+        }
+        long scale = ownTimer > 0 && !net.operators[transition] ? ownTimer : 2 * net.longestTimer;
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(scale);
+        return opening + random.nextLong(1L << random.nextInt(bits + 1));
+    }
+
+    private void remove(int entry) {
+        entries[transitions[entry]] = ABSENT;
+        if (entry < --size) {
+            transitions[entry] = transitions[size];
+            openings[entry] = openings[size];
+            closings[entry] = closings[size];
+            dueTimes[entry] = dueTimes[size];
+            plans[entry] = plans[size];
+            entries[transitions[entry]] = entry;
+        }
+    }
+
+    /** Drops the windows that have closed, and finds the first plan and the state's longest wait. */
+    private void survey() {
+        long now = state.now();
+        long due = FOREVER;
+        firstPlan = FOREVER;
+        for (int entry = size - 1; entry >= 0; entry--) {
+            if (closings[entry] < now) {
+                remove(entry);
+            } else {
+                plans[entry] = Math.max(plans[entry], now);
+                due = Math.min(due, dueTimes[entry]);
+                firstPlan = Math.min(firstPlan, plans[entry]);
+            }
+        }
+        urgent = false;
+        for (Formula guard : state.net().urgentGuards) {
+            urgent |= guard.holds(state.marking());
+        }
+        state.setLongestWait(urgent ? 0 : due == FOREVER ? FOREVER : due - now);
+    }
+}

@@ -1,0 +1,85 @@
+package org.reachline.walk;
+
+import java.util.SplittableRandom;
+
+/**
+ * The leanings of one walk. A fault that needs one drive to be slow, another to be quick, and a tie to go one way is rare if
+ * each is drawn anew every time, but common among walks that each keep to their own habits. Nobody changes the arrays.
+ *
+ * @param lateness for each name of a transition, the chance that it fires at the end of its window rather than the start
+ * @param weights for each name, how strongly it wins ties and choices
+ * @param neglect for each name of an operator's transition, the chance that the operator does not act on an occasion
+ * @param inside the chance that a transition fires anywhere within its window instead
+ * @param faults the chance that an {@code anytime} transition that is not an operator's takes an occasion
+ * @param switching the chance, in each state, that a switch is tried
+ * @param racing the chance, in each state, that a transition fires at or next to the moment of some other event
+ */
+record WalkHabits(
+        float[] lateness,
+        float[] weights,
+        float[] neglect,
+        double inside,
+        double faults,
+        double switching,
+        double racing) {
+    private static final float[] LATENESS = {0, 0.5f, 0.5f, 1};
+    private static final float[] WEIGHTS = {0.02f, 1, 1, 50};
+    private static final float[] NEGLECT = {0, 0, 0, 0, 0, 0, 0.5f, 1};
+    private static final float[] INSIDE = {0, 0.05f, 0.2f, 0.6f};
+    private static final float[] FAULTS = {0, 0, 0.1f, 0.4f};
+    private static final float[] SWITCHING = {0, 0.002f, 0.02f, 0.2f};
+    private static final float[] RACING = {0, 0, 0.03f, 0.3f};
+
+    /** One walk in so many is late nearly everywhere. */
+    private static final int SLOW_WALKS = 6;
+
+    static WalkHabits draw(int count, SplittableRandom random) {
+        float[] lateness = several(count, LATENESS, random);
+        if (random.nextInt(SLOW_WALKS) == 0) {
+            for (int index = 0; index < count; index++) {
+                lateness[index] = random.nextInt(16) == 0 ? 0 : 1;
+            }
+        }
+        return new WalkHabits(
+                lateness,
+                several(count, WEIGHTS, random),
+                several(count, NEGLECT, random),
+                one(INSIDE, random),
+                one(FAULTS, random),
+                one(SWITCHING, random),
+                one(RACING, random));
+    }
+
+    /** Returns these habits with a small share of them drawn anew. */
+    WalkHabits varied(SplittableRandom random) {
+        WalkHabits other = draw(weights.length, random);
+        double share = 1.0 / (4 << random.nextInt(4));
+        return new WalkHabits(
+                mixed(lateness, other.lateness, share, random),
+                mixed(weights, other.weights, share, random),
+                mixed(neglect, other.neglect, share, random),
+                random.nextInt(4) == 0 ? other.inside : inside,
+                random.nextInt(4) == 0 ? other.faults : faults,
+                random.nextInt(4) == 0 ? other.switching : switching,
+                random.nextInt(4) == 0 ? other.racing : racing);
+    }
+
+    private static float[] mixed(float[] old, float[] fresh, double share, SplittableRandom random) {
+        for (int index = 0; index < old.length; index++) {
+            fresh[index] = random.nextDouble() < share ? fresh[index] : old[index];
+        }
+        return fresh;
+    }
+
+    private static float[] several(int count, float[] values, SplittableRandom random) {
+        float[] drawn = new float[count];
+        for (int index = 0; index < count; index++) {
+            drawn[index] = one(values, random);
+        }
+        return drawn;
+    }
+
+    private static float one(float[] values, SplittableRandom random) {
+        return values[random.nextInt(values.length)];
+    }
+}

@@ -1,0 +1,181 @@
+package org.reachline.walk;
+
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition.Put;
+import org.reachline.model.Transition.Take;
+import org.reachline.semantics.step.WaitRange;
+
+/**
+ * The state that a walk is in, and how it got there. It changes in place. A clock is kept as the time of its last reset, so
+ * a wait costs the same however long it is and however many clocks run. One thread uses it at a time.
+ */
+public final class WalkState {
+    private final WalkNets nets;
+    private final WalkPath path = new WalkPath();
+    private WalkNet net;
+    private int[] marking;
+    private long[] resetTimes;
+
+    /** A switch writes its target here, and then swaps these with the arrays in use. */
+    private int[] spareMarking;
+
+    private long[] spareResetTimes;
+    private long now;
+    private long longestWait;
+
+    WalkState(WalkNets nets) {
+        this.nets = nets;
+        net = nets.get(nets.model().initial());
+        int places = nets.model().configurations().stream()
+                .mapToInt(configuration -> configuration.places().size())
+                .max()
+                .orElse(0);
+        marking = new int[places];
+        resetTimes = new long[places];
+        spareMarking = new int[places];
+        spareResetTimes = new long[places];
+    }
+
+    public int configuration() {
+        return net.configuration;
+    }
+
+    /** Returns the tokens by place. The array may be longer than the configuration needs, and is another after a switch. */
+    public int[] marking() {
+        return marking;
+    }
+
+    public long clock(int place) {
+        return marking[place] == 0 ? 0 : Math.min(now - resetTimes[place], net.indexed.stop(place));
+    }
+
+    /** Returns the sum of the waits since the initial state. */
+    public long now() {
+        return now;
+    }
+
+    /** Returns the wait after which time cannot pass, or {@link WaitRange#FOREVER} if the state is at rest. */
+    public long longestWait() {
+        return longestWait;
+    }
+
+    /** Returns a copy that stays as it is. */
+    public State state() {
+        long[] clocks = new long[net.declaredMarking.length];
+        Arrays.setAll(clocks, this::clock);
+        return new State(configuration(), Arrays.copyOf(marking, clocks.length), clocks);
+    }
+
+    /** Returns how many moves lead here. */
+    public int depth() {
+        return path.size();
+    }
+
+    /** Returns the moves that lead here from the initial state. It takes time in proportion to {@link #depth}. */
+    public List<Move> moves() {
+        return path.moves();
+    }
+
+    /** Returns a copy of the same moves, from whose end a {@link Walker} can go on. */
+    public WalkPath path() {
+        return path.first(path.size());
+    }
+
+    WalkNet net() {
+        return net;
+    }
+
+    /** Returns, for each marked place, the time at which its clock was 0. */
+    long[] resetTimes() {
+        return resetTimes;
+    }
+
+    void setLongestWait(long wait) {
+        longestWait = wait;
+    }
+
+    /** Returns the wait after which all clocks have stopped. */
+    long timeToStop() {
+        long longest = 0;
+        for (int place = 0; place < net.declaredMarking.length; place++) {
+            longest = Math.max(longest, timeToStop(place));
+        }
+        return longest;
+    }
+
+    /** Returns the longest wait that still changes where a switch leads. */
+    long timeToSettle(Switch change) {
+        long longest = 0;
+        for (Switch.KeptPlace kept : change.kept()) {
+            longest = kept.keepsClock() ? Math.max(longest, timeToStop(kept.source())) : longest;
+        }
+        return longest;
+    }
+
+    private long timeToStop(int place) {
+        return marking[place] == 0 ? 0 : net.indexed.stop(place) - clock(place);
+    }
+
+    void restart() {
+        now = 0;
+        path.clear();
+        net = nets.get(nets.model().initial());
+        declare(net, marking, resetTimes);
+    }
+
+    /** Whether no place can get more tokens by a step than an int holds. */
+    boolean hasRoomFor(int[] transitions, int count) {
+        long fullest = 0;
+        long added = 0;
+        for (int index = 0; index < count; index++) {
+            for (Put put : net.puts[transitions[index]]) {
+                fullest = Math.max(fullest, marking[put.place()]);
+                added += put.weight();
+            }
+        }
+        return fullest + added <= Integer.MAX_VALUE;
+    }
+
+    void fire(long wait, int[] transitions, int count) {
+        path.addStep(wait, transitions, count);
+        now += wait;
+        for (int index = 0; index < count; index++) {
+            for (Take take : net.takes[transitions[index]]) {
+                marking[take.place()] -= take.weight();
+                resetTimes[take.place()] = now;
+            }
+            for (Put put : net.puts[transitions[index]]) {
+                marking[put.place()] += put.weight();
+                resetTimes[put.place()] = now;
+            }
+        }
+    }
+
+    void reconfigure(long wait, int switchIndex) {
+        path.addSwitch(wait, switchIndex);
+        now += wait;
+        Switch change = nets.model().switches().get(switchIndex);
+        WalkNet target = nets.get(change.target());
+        int[] nextMarking = spareMarking;
+        long[] nextResetTimes = spareResetTimes;
+        declare(target, nextMarking, nextResetTimes);
+        for (Switch.KeptPlace kept : change.kept()) {
+            nextMarking[kept.target()] = marking[kept.source()];
+            nextResetTimes[kept.target()] = kept.keepsClock() ? now - clock(kept.source()) : now;
+        }
+        spareMarking = marking;
+        spareResetTimes = resetTimes;
+        marking = nextMarking;
+        resetTimes = nextResetTimes;
+        net = target;
+    }
+
+    private void declare(WalkNet target, int[] tokens, long[] times) {
+        System.arraycopy(target.declaredMarking, 0, tokens, 0, target.declaredMarking.length);
+        Arrays.fill(times, 0, target.declaredMarking.length, now);
+    }
+}

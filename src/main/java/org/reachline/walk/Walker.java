@@ -1,0 +1,193 @@
+package org.reachline.walk;
+
+import static org.reachline.semantics.step.WaitRange.FOREVER;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition.Take;
+import org.reachline.platform.concurrent.Interruption;
+
+/**
+ * Makes one walk at a time, and shows it to a listener. Every move is an edge of the model's graph. A walk depends only on
+ * its arguments, and its moves allocate nothing. It can be {@link Interruption interrupted}. One thread uses it at a time.
+ */
+public final class Walker {
+    private static final int NONE = -1;
+    private static final int MOVES_PER_POLL = 1024;
+
+    private final WalkNets nets;
+    private final List<Switch> switches;
+    private final WalkListener listener;
+    private final WalkState state;
+    private final WalkAgenda agenda;
+    private final WalkSteps steps;
+    private SplittableRandom random = new SplittableRandom(0);
+    private WalkHabits habits;
+
+    public Walker(WalkNets nets, WalkListener listener) {
+        this.nets = nets;
+        this.listener = listener;
+        switches = nets.model().switches();
+        int mostTransitions = nets.model().configurations().stream()
+                .mapToInt(configuration -> configuration.transitions().size())
+                .max()
+                .orElse(0);
+        habits = WalkHabits.draw(nets.habitCount(), random);
+        state = new WalkState(nets);
+        agenda = new WalkAgenda(state, mostTransitions, habits, random);
+        steps = new WalkSteps(state, agenda, nets.model().configurations().size(), mostTransitions);
+    }
+
+    /**
+     * Follows a path that an earlier walk of the same model has made, or an empty one, and then draws up to so many further moves
+     * with new habits. The listener sees all of them. Returns how many moves there were in all.
+     */
+    public int walk(WalkPath start, int moves, long seed) {
+        SplittableRandom source = new SplittableRandom(seed);
+        return walk(start, moves, WalkHabits.draw(nets.habitCount(), source), source);
+    }
+
+    int walk(WalkPath start, int moves, WalkHabits newHabits, SplittableRandom source) {
+        habits = newHabits;
+        random = source;
+        agenda.adopt(habits, random);
+        state.restart();
+        agenda.rebuild();
+        listener.began(state);
+        listener.arrived(state);
+        for (int move = 0; move < start.size(); move++) {
+            if (start.switchOf(move) == WalkPath.NO_SWITCH) {
+                fire(start.waitOf(move), start.readStep(move, steps.transitions()));
+            } else {
+                reconfigure(start.waitOf(move), start.switchOf(move));
+            }
+        }
+        for (int move = 0; move < moves && listener.wantsMore() && move(); move++) {
+            if (move % MOVES_PER_POLL == 0) {
+                Interruption.poll();
+            }
+        }
+        return state.depth();
+    }
+
+    /** Returns false if the walk cannot go on. */
+    private boolean move() {
+        long now = state.now();
+        boolean idle = agenda.firstPlan() == FOREVER || (agenda.isUrgent() && agenda.firstPlan() > now);
+        if (idle || agenda.isUrgent()) {
+            int entry = idle ? anyEntry() : plannedEntry(now);
+            if ((entry == NONE || random.nextBoolean()) && trySwitches(state.net().switches.length)) {
+                return true;
+            }
+            if (entry == NONE) {
+                listener.stuck(state);
+                return false;
+            }
+            return step(entry, agenda.opening(entry));
+        }
+        if (habits.switching() > 0 && random.nextDouble() < habits.switching() && trySwitches(1)) {
+            return true;
+        }
+        if (habits.racing() > 0 && random.nextDouble() < habits.racing()) {
+            int entry = random.nextInt(agenda.size());
+            long moment = racingMoment(agenda.transition(entry));
+            if (agenda.plan(entry) != FOREVER
+                    && now <= moment
+                    && moment <= agenda.firstPlan()
+                    && agenda.isOpen(entry, moment)) {
+                return step(entry, moment);
+            }
+        }
+        return step(plannedEntry(agenda.firstPlan()), agenda.firstPlan());
+    }
+
+    /** Draws a moment at or next to the last move, the next one, or a bound of a window of something that a transition forces. */
+    private long racingMoment(int transition) {
+        int[] followers = state.net().indexed.followers(transition);
+        Take[] takes = followers.length == 0 || random.nextBoolean()
+                ? null
+                : state.net().indexed.timedTakes(followers[random.nextInt(followers.length)]);
+        if (takes == null || takes.length == 0) {
+            return random.nextBoolean() ? state.now() + random.nextInt(2) : agenda.firstPlan() - random.nextInt(2);
+        }
+        Take take = takes[random.nextInt(takes.length)];
+        long bound = take.hasDeadline() && random.nextBoolean() ? take.latest() + 1 : take.earliest();
+        return state.resetTimes()[take.place()] + bound - random.nextInt(2);
+    }
+
+    /** Draws by weight among the entries that are planned for a moment. */
+    private int plannedEntry(long moment) {
+        int drawn = NONE;
+        double total = 0;
+        for (int entry = 0; entry < agenda.size(); entry++) {
+            if (agenda.plan(entry) == moment) {
+                double weight = habits.weights()[state.net().habits[agenda.transition(entry)]];
+                total += weight;
+                drawn = drawn == NONE || random.nextDouble() * total < weight ? entry : drawn;
+            }
+        }
+        return drawn;
+    }
+
+    /** Draws among the entries that can fire, whatever their plans. */
+    private int anyEntry() {
+        int drawn = NONE;
+        int count = 0;
+        for (int entry = 0; entry < agenda.size(); entry++) {
+            if (agenda.opening(entry) - state.now() <= state.longestWait() && random.nextInt(++count) == 0) {
+                drawn = entry;
+            }
+        }
+        return drawn;
+    }
+
+    /** A state at rest has no edge after all its clocks have stopped, but each window that is open later is open then. */
+    private boolean step(int entry, long moment) {
+        long wait = moment - state.now();
+        if (state.longestWait() == FOREVER && wait > 0) {
+            wait = Math.min(wait, state.timeToStop());
+        }
+        int count = steps.draw(entry, state.now() + wait, habits, random);
+        if (!state.hasRoomFor(steps.transitions(), count)) {
+            return false;
+        }
+        fire(wait, count);
+        return true;
+    }
+
+    /** Tries so many switches from a random one on, and takes the first that is open. */
+    private boolean trySwitches(int tries) {
+        int[] own = state.net().switches;
+        int first = own.length == 0 ? 0 : random.nextInt(own.length);
+        for (int tried = 0; tried < Math.min(tries, own.length); tried++) {
+            int index = own[(first + tried) % own.length];
+            if (switches.get(index).guard().holds(state.marking())) {
+                long latest = Math.min(state.longestWait(), state.timeToSettle(switches.get(index)));
+                long wait = switch (random.nextInt(3)) {
+                    case 0 -> 0;
+                    case 1 -> latest;
+                    default -> random.nextLong(latest + 1);
+                };
+                reconfigure(wait, index);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void fire(long wait, int count) {
+        int[] step = steps.transitions();
+        listener.firing(state, wait, step, count);
+        state.fire(wait, step, count);
+        agenda.afterStep(step, count);
+        listener.arrived(state);
+    }
+
+    private void reconfigure(long wait, int switchIndex) {
+        listener.switching(state, wait, switchIndex);
+        state.reconfigure(wait, switchIndex);
+        agenda.rebuild();
+        listener.arrived(state);
+    }
+}

@@ -3,6 +3,7 @@ package org.reachline.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.reachline.decide.EndSearch;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
 import org.reachline.testing.Models;

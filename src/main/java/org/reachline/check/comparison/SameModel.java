@@ -4,7 +4,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.reachline.check.KeepLoss;
+import org.reachline.decide.KeepLoss;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.language.ParsedModel;

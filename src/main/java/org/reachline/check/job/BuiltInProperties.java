@@ -7,9 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.check.KeepLoss;
+import org.reachline.decide.KeepLoss;
 import org.reachline.model.Configuration;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
@@ -130,11 +129,9 @@ final class BuiltInProperties {
                     KeepLoss.PROPERTY, loss.harmless(), loss.change().location()));
         }
         for (UnkeptInstance instance : unkeptBySource.get(index)) {
-            Stream<Integer> places =
-                    IntStream.range(instance.firstPlace(), instance.endPlace()).boxed();
             invariants.add(new Invariant(
                     Allowance.NOT_KEPT.word(),
-                    KeepLoss.harmless(instance.change(), own, places),
+                    KeepLoss.harmless(model, instance),
                     instance.change().location()));
         }
         if (seeksStandstill()) {

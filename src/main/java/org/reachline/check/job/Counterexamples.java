@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
-import org.reachline.check.Witnesses;
+import org.reachline.decide.Witnesses;
 import org.reachline.model.Model;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.Goal;

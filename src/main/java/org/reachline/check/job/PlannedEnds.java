@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.reachline.check.EndSearch;
+import org.reachline.decide.EndSearch;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
-import org.reachline.check.Witnesses;
+import org.reachline.decide.Witnesses;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.task.Goal;

@@ -3,7 +3,7 @@ package org.reachline.check.plan;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
-import org.reachline.check.Witnesses;
+import org.reachline.decide.Witnesses;
 import org.reachline.model.Claim;
 import org.reachline.model.Move;
 import org.reachline.model.State;

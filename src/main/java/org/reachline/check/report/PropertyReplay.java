@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
-import org.reachline.check.EndSearch;
+import org.reachline.decide.EndSearch;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;

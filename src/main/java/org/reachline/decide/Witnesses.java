@@ -1,4 +1,4 @@
-package org.reachline.check;
+package org.reachline.decide;
 
 import static com.google.common.base.Preconditions.checkState;
 

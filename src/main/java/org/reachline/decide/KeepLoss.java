@@ -1,4 +1,4 @@
-package org.reachline.check;
+package org.reachline.decide;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -15,6 +16,7 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.UnkeptInstance;
 
 /**
  * What a {@code keep all} switch may lose: the state of the instances that it does not keep only because they have other
@@ -63,6 +65,14 @@ public record KeepLoss(Switch change, List<Instance> restarted, Formula harmless
         }
         return Optional.of(new KeepLoss(
                 change, restarted, harmless(change, source, restarted.stream().flatMap(KeepLoss::placesOf))));
+    }
+
+    /** Returns the formula that holds where an instance's switch is closed, or the instance has its declared marking. */
+    public static Formula harmless(Model model, UnkeptInstance instance) {
+        return harmless(
+                instance.change(),
+                model.configurations().get(instance.change().source()),
+                IntStream.range(instance.firstPlace(), instance.endPlace()).boxed());
     }
 
     /** Returns the formula that holds where a switch is closed, or some places of its source have their declared tokens. */

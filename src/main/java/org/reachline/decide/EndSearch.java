@@ -1,4 +1,4 @@
-package org.reachline.check;
+package org.reachline.decide;
 
 import java.util.LinkedHashSet;
 import java.util.List;

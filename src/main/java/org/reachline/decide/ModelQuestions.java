@@ -1,0 +1,117 @@
+package org.reachline.decide;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.StateFormula;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.UnkeptInstance;
+
+/** All that a check of one whole model judges, without what the model's {@code allow} lines waive. Immutable. */
+public final class ModelQuestions {
+    private final ParsedModel parsed;
+    private final List<Question> all = new ArrayList<>();
+
+    public ModelQuestions(ParsedModel parsed) {
+        this.parsed = parsed;
+        IntStream.range(0, model().configurations().size()).forEach(this::addConfiguration);
+        parsed.requiredEvents().stream()
+                .filter(event -> !event.drivers().isEmpty())
+                .forEach(event -> addUnlessAllowed(new Question.NoLostEvent(event), Allowance.NO_EVENT_LOST));
+        KeepLoss.in(model())
+                .forEach(loss -> addUnlessAllowed(new Question.NoKeepLoss(loss), Allowance.KEEP_ALL_LOSES_NOTHING));
+        for (UnkeptInstance instance : parsed.unkeptInstances()) {
+            addUnlessAllowed(
+                    new Question.NothingToKeep(instance, KeepLoss.harmless(model(), instance)), Allowance.NOT_KEPT);
+        }
+        for (int index = 0; index < properties().size(); index++) {
+            all.add(new Question.PropertyHolds(index));
+            if (canBeVacuous(claim(index))) {
+                all.add(new Question.NeverTriggered(index));
+            }
+        }
+    }
+
+    private void addConfiguration(int index) {
+        all.add(new Question.NeverEntered(index));
+        IntStream.range(0, model().configurations().get(index).invariants().size())
+                .forEach(invariant -> all.add(new Question.InvariantHolds(index, invariant)));
+        all.add(new Question.NoDeadlock(index));
+        addUnlessAllowed(new Question.NoStandstill(index), Allowance.NO_STANDSTILL);
+        addUnlessAllowed(new Question.NoTimeLock(index), Allowance.NO_TIME_LOCK);
+        addUnlessAllowed(new Question.NoSwitchOnlyState(index), Allowance.SWITCH_ONLY);
+        addUnlessAllowed(new Question.NoZeroTimeCycle(index), Allowance.ZERO_TIME_CYCLE);
+    }
+
+    private void addUnlessAllowed(Question.Local question, Allowance waiver) {
+        if (!allows(waiver, question.configuration())) {
+            all.add(question);
+        }
+    }
+
+    private static boolean canBeVacuous(Claim claim) {
+        return claim instanceof Claim.LeadsTo
+                || (claim instanceof Claim.Holds holds && !holds.premise().equals(StateFormula.truth()));
+    }
+
+    public ParsedModel parsed() {
+        return parsed;
+    }
+
+    public Model model() {
+        return parsed.model();
+    }
+
+    public List<Question> all() {
+        return Collections.unmodifiableList(all);
+    }
+
+    /** A local property comes once for each configuration that has it. */
+    public List<Property> properties() {
+        return parsed.properties();
+    }
+
+    public Claim claim(int property) {
+        return properties().get(property).claim();
+    }
+
+    /** Whether the model says {@code allow deadlock} in a configuration. */
+    public boolean isPlannedEnd(int configuration) {
+        return allows(Allowance.DEADLOCK, configuration);
+    }
+
+    /**
+     * Whether a model cannot pass while the question is open. Any other is about a warning that the model does not deny, or about
+     * a planned end. It is worth an answer only if that comes cheaply.
+     */
+    public boolean isRequired(Question question) {
+        return switch (question) {
+            case Question.NoDeadlock(int configuration) -> !isPlannedEnd(configuration);
+            case Question.NeverTriggered _ -> denies(Allowance.VACUOUS_PROPERTY);
+            case Question.NothingToKeep _ -> denies(Allowance.NOT_KEPT);
+            case Question.NoSwitchOnlyState _ -> denies(Allowance.SWITCH_ONLY);
+            case Question.NoZeroTimeCycle _ -> denies(Allowance.ZERO_TIME_CYCLE);
+            default -> true;
+        };
+    }
+
+    /** Whether the model is at fault if the question fails. */
+    public boolean isFindingIfFailed(Question question) {
+        return isRequired(question)
+                && !(question instanceof Question.NeverEntered || question instanceof Question.NeverTriggered);
+    }
+
+    public boolean denies(Allowance warning) {
+        return parsed.findingRules().denied().contains(warning);
+    }
+
+    public boolean allows(Allowance what, int configuration) {
+        return parsed.findingRules()
+                .allows(what, model().configurations().get(configuration).name());
+    }
+}

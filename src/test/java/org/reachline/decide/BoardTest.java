@@ -1,0 +1,69 @@
+package org.reachline.decide;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.reachline.model.Move;
+import org.reachline.model.language.ModelReader;
+import org.reachline.platform.failure.Defects;
+import org.reachline.testing.Models;
+
+class BoardTest {
+    private static final String LAMP = """
+            module Lamp {
+              place off = 1, lit, burnt
+              transition light : off[2, inf] -> lit
+              transition burn : lit[3, inf] -> burnt
+              invariant whole : burnt == 0
+            }
+            configuration Day { instance lamp : Lamp }
+            configuration Night { instance lamp : Lamp }
+            initial Day
+            allow no_standstill in Night
+            """;
+    private static final Question WHOLE = new Question.InvariantHolds(0, 0);
+    private static final Move LIGHT = new Move.Fire(2, List.of(0));
+    private static final Move BURN = new Move.Fire(3, List.of(1));
+
+    private final Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(LAMP))));
+
+    @Test
+    void whatTheModelAllowsIsNotAsked() {
+        assertThat(board.open()).contains(new Question.NoStandstill(0)).doesNotContain(new Question.NoStandstill(1));
+    }
+
+    @Test
+    void aFailureThatReplaysIsAFinding() {
+        board.fail(WHOLE, new Ruling.Failed("a walk", List.of(LIGHT, BURN)));
+
+        assertThat(board.hasFinding()).isTrue();
+        assertThat(board.open()).doesNotContain(WHOLE);
+    }
+
+    @Test
+    void aFailureThatDoesNotReplayLeavesItsQuestionOpen() {
+        assertThatThrownBy(() -> board.fail(WHOLE, new Ruling.Failed("a walk", List.of(LIGHT))))
+                .isInstanceOf(IllegalStateException.class);
+
+        assertThat(board.isOpen(WHOLE)).isTrue();
+    }
+
+    @Test
+    void nothingIsOpenInAConfigurationThatIsNeverEntered() {
+        board.pass(new Question.NeverEntered(1), new Ruling.Passed("structure"));
+
+        assertThat(board.open()).noneMatch(open -> open instanceof Question.Local local && local.configuration() == 1);
+    }
+
+    @Test
+    void aRealRunOverridesAProofAndCountsAsADefect() {
+        board.pass(WHOLE, new Ruling.Passed("a wrong proof"));
+        board.fail(WHOLE, new Ruling.Failed("a walk", List.of(LIGHT, BURN)));
+
+        assertThat(board.ruling(WHOLE)).containsInstanceOf(Ruling.Failed.class);
+        assertThat(board.isContradicted()).isTrue();
+        assertThat(Defects.drain()).hasSize(1);
+    }
+}

@@ -52,8 +52,7 @@ final class Balancer {
      */
     private static final double LEAST_PART_UNMOVED = 0.4;
 
-    /** Owners that lend work wait so many times the least time between two surveys before they are balanced anew. */
-    private static final int PATIENCE_OF_LENDERS = 15;
+    
 
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
@@ -206,10 +205,7 @@ final class Balancer {
                 && !dealsEqually()
                 && waited()
                 && isOver(space.needsRounds() ? LEAST_PART_SURVEYED : LEAST_PART_UNMOVED, sinceSurveyNanos())
-                && !(space.lendsWork()
-                        && sinceSurveyNanos()
-                                < PATIENCE_OF_LENDERS
-                                        * session.environment().limits().surveyNanos())
+                
                 // Free owners keep busy with the crumbs of one that has fallen behind.
                 && (current.map().hasFreeOwners() || utilisation(busyNanos) < BALANCED_UTILISATION);
     }

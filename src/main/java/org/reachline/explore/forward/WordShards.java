@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.BitCensus;
-import org.reachline.explore.shard.Lending;
+
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
@@ -132,25 +132,9 @@ final class WordShards implements MemoryShards {
         }
     }
 
-    @Override
-    public void lendThrough(Lending lending) {
-        expander.lendThrough(lending);
-    }
 
-    @Override
-    public long backlog() {
-        return expander.backlog();
-    }
 
-    @Override
-    public boolean settle() {
-        return expander.hasLoans() && expander.expandLoan() > 0;
-    }
 
-    @Override
-    public boolean settled() {
-        return !expander.hasLoans();
-    }
 
     @Override
     public void absorb(byte[] batch) {
@@ -161,7 +145,7 @@ final class WordShards implements MemoryShards {
     public boolean expand() {
         long work = 0;
         while (work < portion && pendingMarkings() > 0) {
-            work += expander.hasLoans() ? expander.expandLoan() : expander.visitSome(PART_OF_PORTION * portion);
+            work +=  expander.visitSome(PART_OF_PORTION * portion);
             work += homes.takeWork();
         }
         untakenWork += work;
@@ -257,7 +241,7 @@ final class WordShards implements MemoryShards {
 
     @Override
     public long pendingMarkings() {
-        return store.pendingMarkings() + (expander.hasLoans() ? 1 : 0);
+        return store.pendingMarkings() ;
     }
 
     @Override

@@ -79,16 +79,7 @@ public interface Shards extends AutoCloseable {
         throw new UnsupportedOperationException("these shards gain nothing by scouts");
     }
 
-    /**
-     * Lets it lend work to other owners, until the next {@link #assign}. Work that is lent to it counts as pending, and {@link #settle}
-     * does it. So no cut holds any.
-     */
-    default void lendThrough(Lending lending) {}
 
-    /** Returns how much work waits here, in the unit in which it lends. It is asked for every batch. */
-    default long backlog() {
-        return 0;
-    }
 
     void absorb(byte[] batch);
 

@@ -8,8 +8,7 @@ public enum LetterKind {
     /** They have been expanded and counted. */
     VISITED,
 
-    /** They are new, and whoever gets them is to expand and count them for their owner. */
-    LOAN,
+    
 
     /** There are none. The marking has states at rest or an open urgent switch, so its whole set is looked at after the search. */
     FLAG

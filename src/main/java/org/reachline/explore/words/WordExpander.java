@@ -2,7 +2,7 @@ package org.reachline.explore.words;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.shard.Lending;
+
 import org.reachline.model.State;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.TimingShape;
@@ -21,9 +21,6 @@ public final class WordExpander implements WordGraph.Visitor {
     /** So many words stay in the processor's cache while they are expanded. */
     private static final int WORDS_AT_ONCE = 1 << 11;
 
-    // Lending costs bytes, so an owner lends only from a backlog of so many portions, and no fewer words than these.
-    private static final int PORTIONS_TO_LEND = 2;
-    private static final int FEWEST_LENT = 8;
 
     public final WordGraph graph;
 
@@ -40,9 +37,7 @@ public final class WordExpander implements WordGraph.Visitor {
     private final int[] keyBytes = new int[StateSets.CAPACITY];
     private final int[] depths = new int[StateSets.CAPACITY];
 
-    private final LetterReader loan;
 
-    private @Nullable Lending lending;
     private int atOnce = 1;
     private long work;
 
@@ -66,22 +61,11 @@ public final class WordExpander implements WordGraph.Visitor {
         this.census = census;
         this.watch = watch;
         sources = graph.sources;
-        loan = new LetterReader(sources.words, sources.capacity());
+        
     }
 
-    /** See {@link org.reachline.explore.shard.Shards#lendThrough}. */
-    public void lendThrough(Lending helpers) {
-        lending = helpers;
-    }
 
-    /** Returns the words that wait here. */
-    public long backlog() {
-        return store.unreadWords() + post.loanedWords;
-    }
 
-    public boolean hasLoans() {
-        return !post.loans.isEmpty();
-    }
 
     /** Adds a state at the present depth. It is reachable, and fits the codec. */
     public void offer(State state) {
@@ -113,19 +97,6 @@ public final class WordExpander implements WordGraph.Visitor {
         return expand();
     }
 
-    /** Expands some words that another owner has lent this one, and returns the work. It {@link #hasLoans}. */
-    public long expandLoan() {
-        begin();
-        byte[] batch = post.loans.remove();
-        loan.open(batch, batch.length);
-        loan.readSome();
-        for (int letter = 0; letter < loan.size; letter++) {
-            store.read(loan, letter, graph.words);
-            addSource(loan.markings, letter * sources.words, loan.depth(letter), loan.keyBytes(letter));
-        }
-        post.loanedWords -= graph.words.size;
-        return expand();
-    }
 
     private void begin() {
         graph.clear();
@@ -141,15 +112,7 @@ public final class WordExpander implements WordGraph.Visitor {
         int fresh = words.size - before;
         work += WORK_PER_VISIT + read;
         watch.recordWork(store.shardOf(number), WORK_PER_VISIT + read + 2L * fresh);
-        boolean mayLend = !first
-                && fresh >= Math.min(FEWEST_LENT, 1 + mostWords / 64)
-                && backlog() > (long) PORTIONS_TO_LEND * mostWords;
-        int helper = mayLend && lending != null ? lending.helperFor(backlog(), fresh) : Lending.NOBODY;
-        if (helper != Lending.NOBODY) {
-            long heading = LetterWriter.heading(LetterKind.LOAN, 0, store.depthOf(number), store.keyBytesOf(number));
-            post.sendTo(helper, heading, store.markingOf(number), 0, words, before, words.size);
-            words.size = before;
-        } else if (fresh > 0) {
+        if (fresh > 0) {
             if (first) {
                 firstVisits.add(sources.size);
             }

@@ -44,12 +44,8 @@ public final class WordPost {
     private final LetterWriter unaddressed;
     private final IntArrayList unaddressedMoves = new IntArrayList();
 
-    /** The words that other owners have lent this one, a few letters in each batch. */
-    final Deque<byte[]> loans = new ArrayDeque<>();
 
-    long loanedWords;
 
-    private final LetterWriter loan;
     private final Deque<Map.Entry<Integer, byte[]>> fullBatches = new ArrayDeque<>();
 
     /** The owners whose writers may have letters. */
@@ -85,7 +81,7 @@ public final class WordPost {
         list = new WordList(memory);
         own = new LetterWriter(markingWords, memory);
         unaddressed = new LetterWriter(markingWords, memory);
-        loan = new LetterWriter(markingWords, memory);
+        
     }
 
     /** See {@link Shards#assign}. */
@@ -132,7 +128,7 @@ public final class WordPost {
     }
 
     /** Writes a stretch of a list to another owner. */
-    void sendTo(int owner, long heading, int[] markings, int at, WordList words, int from, int to) {
+    private void sendTo(int owner, long heading, int[] markings, int at, WordList words, int from, int to) {
         int next = from;
         do {
             LetterWriter writer = writerFor(owner);
@@ -260,9 +256,7 @@ public final class WordPost {
             for (int letter = 0; letter < letters.size; letter++) {
                 sort(letter);
             }
-            if (loan.size > 0) {
-                loans.add(loan.take());
-            }
+            
         }
     }
 
@@ -290,10 +284,7 @@ public final class WordPost {
 
     private void sort(int letter) {
         int owner = ownerOf(letters.markings, letter * markingWords, letters.shard(letter));
-        if (letters.kind(letter) == LetterKind.LOAN) {
-            letters.copy(letter, loan);
-            loanedWords += letters.count(letter);
-        } else if (owner == self) {
+        if (owner == self) {
             store.receive(letters, letter, numbers[letter], list);
         } else {
             LetterWriter writer = writerFor(owner);

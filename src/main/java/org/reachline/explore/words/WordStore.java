@@ -190,7 +190,7 @@ public final class WordStore implements AutoCloseable {
         fetch(known);
     }
 
-    /** Takes in a letter that is no loan, for which a number or 0 was {@link #find found}. It overwrites the list. */
+    /** Takes in a letter for which a number or 0 was {@link #find found}. It overwrites the list. */
     void receive(LetterReader letters, int letter, int found, WordList list) {
         int number = found != 0 ? found : numberFor(letters, letter);
         if (letters.kind(letter) == LetterKind.OFFER) {

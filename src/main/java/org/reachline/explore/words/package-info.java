@@ -4,7 +4,6 @@
  *
  * <p>Owners have one thread each, and need no rounds. The marking with the lowest depth has the next turn, and only a
  * move that starts or ends a long timer adds to the depth. A turn adds the letters in its {@code Mailboxes} to its
- * {@code WordTables}. Each new state is expanded and counted at once, by its owner or by a less busy one that it is
- * lent to.
+ * {@code WordTables}. Each new state is expanded and counted at once.
  */
 package org.reachline.explore.words;

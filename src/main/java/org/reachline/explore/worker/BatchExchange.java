@@ -15,7 +15,7 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.BackwardShards;
-import org.reachline.explore.shard.Lending;
+
 import org.reachline.explore.shard.Shards;
 
 /**
@@ -35,7 +35,7 @@ final class BatchExchange implements Shards.Outlet {
     private static final int LARGEST_RADIX_IN_ROUNDS = 6;
 
     final Hops hops;
-    final Lending lending;
+    
     private final Pacing pacing;
     private final Compression compression = new Compression();
     private final SearchSession session;
@@ -78,7 +78,7 @@ final class BatchExchange implements Shards.Outlet {
         nextSequence = new int[owners.size()];
         creditBytes = session.environment().limits().creditBytes();
         pacing = new Pacing(session);
-        lending = new Lending(owners.size(), self);
+        
     }
 
     int epoch() {
@@ -107,12 +107,7 @@ final class BatchExchange implements Shards.Outlet {
     }
 
     void accept(List<Batch> batches) {
-        for (Batch batch : batches) {
-            if (batch.sender() != Batch.NO_OWNER) {
-                lending.hear(batch.sender(), batch.backlog());
-            }
-            route(batch);
-        }
+        batches.forEach(this::route);
     }
 
     /** Gives the shards one waiting batch, and returns false if there is none. */
@@ -169,7 +164,7 @@ final class BatchExchange implements Shards.Outlet {
         Batch batch = (session.sharesMachine(owners.get(owner)) || !shards.hasLooseBatches()
                         ? Compression.plain(states)
                         : compression.ifWorthwhile(states))
-                .addressed(owner, self, nextSequence[owner]++, shards.backlog());
+                .addressed(owner, self, nextSequence[owner]++);
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
         if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != owner) {

@@ -347,7 +347,7 @@ final class ShardOwner implements AutoCloseable {
             exchange = new BatchExchange(session, shards, order, self, inRounds, needsRounds, network);
             rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
             shards.assign(order.map(), self);
-            shards.lendThrough(exchange.lending);
+            
             List<SearchMessage.Bundle> waiting = List.copyOf(early);
             early.clear();
             waiting.forEach(this::accept);

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.explore.shard.Lending;
+
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
@@ -181,22 +181,6 @@ class WordShardsTest {
         assertThat(pool.usedBytes()).isZero();
     }
 
-    @Test
-    void aHelperThatOwnsNothingCountsWhatItIsLent() {
-        List<Shards> owners = newOwners(LOOP, WORDS, 2, pool);
-        owners.forEach(owner -> owner.assign(ShardMap.even(new byte[0], 1), owners.indexOf(owner)));
-        Lending lending = new Lending(2, 0);
-        owners.getFirst().lendThrough(lending);
-        owners.getFirst().addEntries();
-        while (takeTurn(owners)) {
-            lending.hear(1, owners.getLast().backlog());
-        }
-
-        assertThat(owners.getLast().states()).containsOnly(0);
-        assertThat(Owners.tally(owners.subList(1, 2)).states()).isPositive();
-        assertRight(owners, LOOP, LOOP_OUTCOME, "the loop");
-        owners.forEach(Shards::close);
-    }
 
     @Test
     void aCounterThatOutgrowsItsFieldIsReported() {

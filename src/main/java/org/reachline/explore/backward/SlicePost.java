@@ -15,7 +15,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.explore.shard.BatchStore;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.explore.shard.StoredSlices;
 import org.reachline.platform.memory.MemoryAccount;
@@ -217,7 +217,7 @@ final class SlicePost implements Post {
     }
 
     /** Each batch gets the number of its box in front. */
-    void drain(Shards.Outlet outlet) {
+    void drain(ShardExchange.Outlet outlet) {
         flush();
         for (long bytes = 0; bytes < MOST_BYTES_PER_DRAIN && hasOutgoingBatches(); ) {
             Waiting next = outgoing.remove();

@@ -52,8 +52,6 @@ final class Balancer {
      */
     private static final double LEAST_PART_UNMOVED = 0.4;
 
-    
-
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
@@ -103,7 +101,9 @@ final class Balancer {
 
     boolean ownersRunFreely() {
         return current.owners().size() > 1
-                && (current.map().hasFreeOwners() || stretches.isPresent() || !space.needsRounds());
+                && (current.map().hasFreeOwners()
+                        || stretches.isPresent()
+                        || !space.tuning().needsRounds());
     }
 
     void observe(WaveReport status, long busyNanos, List<Assignment.Member> members) {
@@ -204,8 +204,8 @@ final class Balancer {
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()
-                && isOver(space.needsRounds() ? LEAST_PART_SURVEYED : LEAST_PART_UNMOVED, sinceSurveyNanos())
-                
+                && isOver(space.tuning().needsRounds() ? LEAST_PART_SURVEYED : LEAST_PART_UNMOVED, sinceSurveyNanos())
+
                 // Free owners keep busy with the crumbs of one that has fallen behind.
                 && (current.map().hasFreeOwners() || utilisation(busyNanos) < BALANCED_UTILISATION);
     }

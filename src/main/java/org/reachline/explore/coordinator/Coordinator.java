@@ -174,7 +174,7 @@ public final class Coordinator extends Actor {
         roster.equip(
                 manifest.encoding(),
                 spill.begin(handle.members()),
-                session.space().under(manifest.encoding()).outrunsPaths());
+                session.space().under(manifest.encoding()).tuning().outrunsPaths());
         ledger.continueFrom(manifest);
         scouting.allow(!spill.spilling(), !manifest.ranges().isEmpty());
         contest.begin();

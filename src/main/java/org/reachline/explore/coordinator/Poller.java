@@ -63,7 +63,7 @@ final class Poller {
         phaseNanos = answeredNanos;
         starvation = new StarvationWatch(
                 session.environment().limits().surveyNanos() / 2,
-                session.space().under(ledger.encoding()).lendsWork());
+                session.space().under(ledger.encoding()).tuning().cheapSeeds());
     }
 
     void poll(WaveOrder.Phase wanted, Consumer<WaveReport> then) {

@@ -7,10 +7,11 @@ import java.util.stream.Stream;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.Tuning;
 import org.reachline.platform.transport.Peer;
 
 /**
- * Decides whether owners that {@link StateSpace#canLeaveRounds can leave their rounds} do so, by the function of their {@link ShardMap}.
+ * Decides whether owners that {@link Tuning#canLeaveRounds can leave their rounds} do so, by the function of their {@link ShardMap}.
  * Free owners do three times the work. That pays only where rounds are mostly waiting: on many machines, with little work for
  * each in a round. The figures are in {@code journal/free-owners.md} and {@code journal/what-a-group-loses.md}. Immutable.
  *
@@ -30,7 +31,7 @@ record RoundChoice(StateSpace space, int mostMachinesInRounds, Crowding crowding
 
     /** Returns the function for some owners, who had so many predecessors. Only a group that grows leaves its rounds. */
     byte[] functionFor(List<SearchParty> owners, int formerOwners, double pendingWork, byte[] present) {
-        if (!space.canLeaveRounds()) {
+        if (!space.tuning().canLeaveRounds()) {
             return present;
         }
         double workEach = pendingWork / owners.size();
@@ -49,7 +50,7 @@ record RoundChoice(StateSpace space, int mostMachinesInRounds, Crowding crowding
      */
     int usefulOwners(int width, boolean free, long machines) {
         boolean asks = width >= LEAST_WIDTH_TO_ASK && 2 * machines >= width && busyNanos < MOST_NANOS_TO_LEAVE;
-        return space.canLeaveRounds() && width > 1 && (free || asks)
+        return space.tuning().canLeaveRounds() && width > 1 && (free || asks)
                 ? Math.clamp(
                         Math.max(2L * width, 4L * mostMachinesInRounds / 3), width, Math.max(width, ShardMap.SHARDS))
                 : width;

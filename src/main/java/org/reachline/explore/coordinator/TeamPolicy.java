@@ -41,7 +41,7 @@ final class TeamPolicy {
     static boolean suits(
             SearchSession session, CheckOptions options, Manifest from, Crowding crowding, SpillPolicy spill) {
         return session.environment().mostThreads() > 1
-                && session.space().under(from.encoding()).sharesTables()
+                && session.space().under(from.encoding()).tuning().sharesTables()
                 && session.space().stretches(from.encoding()).isEmpty()
                 && options.spread() == 0
                 && crowding == Crowding.NONE

@@ -16,6 +16,7 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.shard.Tuning;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.words.HomeShards;
@@ -196,27 +197,12 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public boolean needsRounds() {
-        return true;
-    }
-
-    @Override
-    public boolean canLeaveRounds() {
-        return true;
-    }
-
-    @Override
-    public boolean gainsByScouts() {
-        return true;
+    public Tuning tuning() {
+        return Tuning.SETS;
     }
 
     @Override
     public boolean searchesBackward() {
-        return true;
-    }
-
-    @Override
-    public boolean sharesTables() {
         return true;
     }
 

@@ -8,7 +8,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardExchange;
+import org.reachline.explore.shard.ShardSnapshots;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.SetOutbox;
 import org.reachline.explore.tables.ShardFunction;
@@ -89,7 +90,7 @@ final class MarkingHandover implements ClockSets.Roots {
     }
 
     /** Sends a few megabytes of whole tables, or else fills the outbox from the divided groups. */
-    void drain(Shards.Outlet outlet) {
+    void drain(ShardExchange.Outlet outlet) {
         if (!leaving.isEmpty()) {
             sendPieces(outlet);
         }
@@ -99,7 +100,7 @@ final class MarkingHandover implements ClockSets.Roots {
         }
     }
 
-    private void sendPieces(Shards.Outlet outlet) {
+    private void sendPieces(ShardExchange.Outlet outlet) {
         PieceWriter writer = new PieceWriter(graph, leavingKind);
         for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
             TableCutter cutter = leaving.getFirst();
@@ -115,7 +116,7 @@ final class MarkingHandover implements ClockSets.Roots {
         }
     }
 
-    /** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
+    /** See {@link ShardSnapshots#snapshot}. There is a graph for each thread of the crew. */
     <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<ByteBuffer, T> pack) {
         List<TableCutter> tables = TableStretch.of(store, _ -> true, graphs.size()).stream()
                 .map(stretch -> cutterOf(stretch, owners.ownShards(stretch.group)))

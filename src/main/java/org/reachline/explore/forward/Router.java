@@ -12,8 +12,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardSnapshots;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.explore.tables.BatchReader;
 import org.reachline.explore.tables.BatchReaders;
@@ -77,7 +78,7 @@ final class Router implements ClockSets.Roots {
         handover = new MarkingHandover(graph, store, counting, outbox, batchBytes, memory);
     }
 
-    /** See {@link Shards#assign}. */
+    /** See {@link ShardExchange#assign}. */
     void assign(ShardMap map, int self) {
         owners = new OwnedShards(map, self);
         readers.clear();
@@ -87,7 +88,7 @@ final class Router implements ClockSets.Roots {
         handover.assign(owners, kindBefore);
     }
 
-    /** See {@link Shards#snapshot}. */
+    /** See {@link ShardSnapshots#snapshot}. */
     <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<ByteBuffer, T> pack) {
         return handover.snapshot(graphs, pack);
     }
@@ -208,7 +209,7 @@ final class Router implements ClockSets.Roots {
         return !handover.isEmpty() || !foreignPieces.isEmpty();
     }
 
-    void drain(Shards.Outlet outlet) {
+    void drain(ShardExchange.Outlet outlet) {
         for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
             outlet.send(owners.soleOwner(piece.group(), piece.shards()), piece.toBatch(store.grouping.kind()));
         }

@@ -14,7 +14,7 @@ import org.reachline.explore.tables.StoreCursor;
 import org.reachline.states.symbolic.SetGraph;
 
 /**
- * The batches of a {@link org.reachline.explore.shard.Shards#snapshot}: first those of the tables, and then those of the markings with pending
+ * The batches of a {@link org.reachline.explore.shard.ShardSnapshots#snapshot}: first those of the tables, and then those of the markings with pending
  * states. Each thread of the owner's crew writes and packs one at a time. Used by the owner's thread.
  */
 final class Snapshot<T> extends AbstractIterator<T> {

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.BitCensus;
-
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
@@ -132,10 +131,6 @@ final class WordShards implements MemoryShards {
         }
     }
 
-
-
-
-
     @Override
     public void absorb(byte[] batch) {
         post.absorb(batch);
@@ -145,7 +140,7 @@ final class WordShards implements MemoryShards {
     public boolean expand() {
         long work = 0;
         while (work < portion && pendingMarkings() > 0) {
-            work +=  expander.visitSome(PART_OF_PORTION * portion);
+            work += expander.visitSome(PART_OF_PORTION * portion);
             work += homes.takeWork();
         }
         untakenWork += work;
@@ -241,7 +236,7 @@ final class WordShards implements MemoryShards {
 
     @Override
     public long pendingMarkings() {
-        return store.pendingMarkings() ;
+        return store.pendingMarkings();
     }
 
     @Override

@@ -6,6 +6,7 @@ import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.Tuning;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 
@@ -32,18 +33,8 @@ record WordSpace(ClockSetSpace sets) implements StateSpace {
     }
 
     @Override
-    public boolean gainsByScouts() {
-        return true;
-    }
-
-    @Override
-    public boolean outrunsPaths() {
-        return true;
-    }
-
-    @Override
-    public boolean lendsWork() {
-        return true;
+    public Tuning tuning() {
+        return Tuning.WORDS;
     }
 
     @Override

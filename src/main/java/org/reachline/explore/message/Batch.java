@@ -9,7 +9,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
  * @param plainLength the length of the content before it was compressed, or 0 if it was not
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record Batch(int owner, int sender, int sequence,  int plainLength, byte[] content) {
+public record Batch(int owner, int sender, int sequence, int plainLength, byte[] content) {
     /** Stands for a file, or for a worker that owns nothing. */
     public static final int NO_OWNER = -1;
 

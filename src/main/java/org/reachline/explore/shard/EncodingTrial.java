@@ -19,7 +19,7 @@ public interface EncodingTrial extends AutoCloseable {
 
     byte[] encoding();
 
-    /** Returns the {@link Shards#pendingWork} to expect under it. */
+    /** Returns the {@link ShardExchange#pendingWork} to expect under it. */
     long pendingWork();
 
     @Override

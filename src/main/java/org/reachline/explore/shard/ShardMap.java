@@ -13,7 +13,7 @@ public record ShardMap(byte[] function, short[] owners) {
     public static final int SHARD_BITS = 14;
     public static final int SHARDS = 1 << SHARD_BITS;
 
-    /** Returns the function under which owners that {@link StateSpace#needsRounds need rounds} do without them. */
+    /** Returns the function under which owners that {@link Tuning#needsRounds need rounds} do without them. */
     public static byte[] functionForFreeOwners() {
         return new byte[] {1};
     }

@@ -48,7 +48,7 @@ public interface StateSpace {
     Division divide(List<Sample> samples, int owners, byte[] currentFunction);
 
     /**
-     * Divides the markings before any work is known, by the {@link Shards#weigh weights} of a checkpoint's owners, or by none
+     * Divides the markings before any work is known, by the {@link ShardSnapshots#weigh weights} of a checkpoint's owners, or by none
      * if there are no states yet. Returns nothing if the shards may as well be dealt out in turn.
      */
     default Optional<Division> divideByWeight(List<Sample> weights) {
@@ -90,37 +90,17 @@ public interface StateSpace {
         return Optional.empty();
     }
 
-    /** Whether the order of expansion matters so much that owners without {@link #stretches} should keep in step. */
-    default boolean needsRounds() {
-        return false;
+    /** Returns what makes its searches fast. None of it affects a result. */
+    default Tuning tuning() {
+        return Tuning.PLAIN;
     }
 
-    /** Whether its shards know {@link ShardMap#functionForFreeOwners}. Their only other function is then the empty one. */
-    default boolean canLeaveRounds() {
-        return false;
-    }
-
-    /** Whether owners that run freely and lack work should {@link Shards#sow} far states. */
-    default boolean gainsByScouts() {
-        return false;
-    }
-
-    /** Whether its owners {@link Shards#lendThrough lend work}. That evens out what passes, for less than a move costs. */
-    default boolean lendsWork() {
-        return false;
-    }
-
-    /** Whether a large group often takes no longer than the search for paths, which should then have a core beside it. */
-    default boolean outrunsPaths() {
-        return false;
-    }
-
-    /** Whether its shards can {@link Shards#turnBackward}. */
+    /** Whether its shards can {@link ShardCounter#turnBackward}. */
     default boolean searchesBackward() {
         return false;
     }
 
-    /** Does as {@link Shards#turnBackward} for an owner whose states are on disk. They were counted under this encoding. */
+    /** Does as {@link ShardCounter#turnBackward} for an owner whose states are on disk. They were counted under this encoding. */
     default BackwardShards turnBackward(byte[] encoding, StoredSlices stored, MemoryPool memory) {
         throw new UnsupportedOperationException("these shards are searched only forwards");
     }
@@ -133,13 +113,8 @@ public interface StateSpace {
         throw new UnsupportedOperationException("these paths are sought backwards");
     }
 
-    /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
+    /** Returns how many owners this much {@link ShardExchange#pendingWork pending work} can keep busy. */
     int usefulOwners(long pendingWork);
-
-    /** Whether one owner can {@link Shards#useThreads use several threads}. */
-    default boolean sharesTables() {
-        return false;
-    }
 
     /** Returns how many threads of such an owner this much pending work can keep busy. */
     default int usefulThreads(long pendingWork) {

@@ -3,7 +3,7 @@ package org.reachline.explore.shard;
 /**
  * How much an owner does at a time. A simulation shrinks it, so that small models take many steps and files.
  *
- * @param work the words of states that one call of {@link Shards#expand} handles, about
+ * @param work the words of states that one call of {@link ShardExchange#expand} handles, about
  * @param batchBytes the size at which a batch is full
  */
 public record WorkLimits(int work, int batchBytes) {

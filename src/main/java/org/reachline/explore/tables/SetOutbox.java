@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Sets;
@@ -126,7 +126,7 @@ public final class SetOutbox implements ClockSets.Roots {
     }
 
     /** Writes a few full batches' worth. The owners take turns if not all fits. */
-    public void drain(Shards.Outlet outlet) {
+    public void drain(ShardExchange.Outlet outlet) {
         long leftBytes = (long) BATCHES_PER_DRAIN * batchBytes;
         for (int turn = 0; turn < links.size() && leftBytes > 0; turn++) {
             nextOwner = (nextOwner + 1) % links.size();

@@ -2,8 +2,8 @@ package org.reachline.explore.untimed;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.explore.untimed.table.StateWidths;
 
@@ -95,7 +95,7 @@ final class StateOutbox {
         return owner != self;
     }
 
-    void drain(Shards.Outlet outlet) {
+    void drain(ShardExchange.Outlet outlet) {
         for (int owner = 0; owner < lengths.length && waitingWords > 0; owner++) {
             if (lengths[owner] > 0) {
                 outlet.send(owner, codec.write(kind, buffers[owner], lengths[owner] / words));

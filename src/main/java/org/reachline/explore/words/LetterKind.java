@@ -8,8 +8,6 @@ public enum LetterKind {
     /** They have been expanded and counted. */
     VISITED,
 
-    
-
     /** There are none. The marking has states at rest or an open urgent switch, so its whole set is looked at after the search. */
     FLAG
 }

@@ -1,8 +1,6 @@
 package org.reachline.explore.words;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
-
 import org.reachline.model.State;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.TimingShape;
@@ -21,7 +19,6 @@ public final class WordExpander implements WordGraph.Visitor {
     /** So many words stay in the processor's cache while they are expanded. */
     private static final int WORDS_AT_ONCE = 1 << 11;
 
-
     public final WordGraph graph;
 
     private final MarkingCodec codec;
@@ -36,7 +33,6 @@ public final class WordExpander implements WordGraph.Visitor {
     // These are by source.
     private final int[] keyBytes = new int[StateSets.CAPACITY];
     private final int[] depths = new int[StateSets.CAPACITY];
-
 
     private int atOnce = 1;
     private long work;
@@ -61,11 +57,7 @@ public final class WordExpander implements WordGraph.Visitor {
         this.census = census;
         this.watch = watch;
         sources = graph.sources;
-        
     }
-
-
-
 
     /** Adds a state at the present depth. It is reachable, and fits the codec. */
     public void offer(State state) {
@@ -96,7 +88,6 @@ public final class WordExpander implements WordGraph.Visitor {
         }
         return expand();
     }
-
 
     private void begin() {
         graph.clear();

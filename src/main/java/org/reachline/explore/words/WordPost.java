@@ -8,8 +8,9 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardSnapshots;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.words.MoveLists;
@@ -43,8 +44,6 @@ public final class WordPost {
     // Letters whose shards are not known yet, and the move of each, at which its shard is then noted.
     private final LetterWriter unaddressed;
     private final IntArrayList unaddressedMoves = new IntArrayList();
-
-
 
     private final Deque<Map.Entry<Integer, byte[]>> fullBatches = new ArrayDeque<>();
 
@@ -81,10 +80,9 @@ public final class WordPost {
         list = new WordList(memory);
         own = new LetterWriter(markingWords, memory);
         unaddressed = new LetterWriter(markingWords, memory);
-        
     }
 
-    /** See {@link Shards#assign}. */
+    /** See {@link ShardExchange#assign}. */
     public void assign(ShardMap map, int index) {
         owners = map.owners();
         self = index;
@@ -162,8 +160,8 @@ public final class WordPost {
         return outgoingBytes >= (long) LARGE_BATCHES * batchBytes || leaving != 0;
     }
 
-    /** See {@link Shards#drain}. */
-    public void drain(Shards.Outlet outlet) {
+    /** See {@link ShardExchange#drain}. */
+    public void drain(ShardExchange.Outlet outlet) {
         if (leaving != 0) {
             handOverSome();
         }
@@ -188,7 +186,7 @@ public final class WordPost {
         }
     }
 
-    /** See {@link Shards#snapshot}. */
+    /** See {@link ShardSnapshots#snapshot}. */
     public Iterator<byte[]> snapshot() {
         Deque<byte[]> ready = new ArrayDeque<>();
         ready.add(census.toBatch());
@@ -256,7 +254,6 @@ public final class WordPost {
             for (int letter = 0; letter < letters.size; letter++) {
                 sort(letter);
             }
-            
         }
     }
 

@@ -15,8 +15,7 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.BackwardShards;
-
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardExchange;
 
 /**
  * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that
@@ -25,7 +24,7 @@ import org.reachline.explore.shard.Shards;
  * <p>A message between machines costs far more than its bytes. So batches take a few {@link Hops}, and those that share
  * the next one leave together: in a stage of {@link RoundKeeper}, or else in bursts, by its {@link Pacing}.
  */
-final class BatchExchange implements Shards.Outlet {
+final class BatchExchange implements ShardExchange.Outlet {
     private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
     /** Outside rounds a batch of this size goes straight to its owner, since its bytes then cost more than a message. */
@@ -35,11 +34,11 @@ final class BatchExchange implements Shards.Outlet {
     private static final int LARGEST_RADIX_IN_ROUNDS = 6;
 
     final Hops hops;
-    
+
     private final Pacing pacing;
     private final Compression compression = new Compression();
     private final SearchSession session;
-    private final Shards shards;
+    private final ShardExchange shards;
     private final int epoch;
     private final List<SearchParty> owners;
     private final int self;
@@ -56,7 +55,7 @@ final class BatchExchange implements Shards.Outlet {
     /** {@code self} is this worker's index among the owners, or {@link Batch#NO_OWNER}. */
     BatchExchange(
             SearchSession session,
-            Shards shards,
+            ShardExchange shards,
             WaveOrder.Assign assignment,
             int self,
             boolean inRounds,
@@ -78,7 +77,6 @@ final class BatchExchange implements Shards.Outlet {
         nextSequence = new int[owners.size()];
         creditBytes = session.environment().limits().creditBytes();
         pacing = new Pacing(session);
-        
     }
 
     int epoch() {

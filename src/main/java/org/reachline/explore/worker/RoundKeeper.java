@@ -8,7 +8,7 @@ import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.explore.shard.RoundAdmission;
 import org.reachline.explore.shard.RoundWork;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardExchange;
 
 /**
  * Keeps one owner in step with all others, during one epoch. Used by that worker's thread.
@@ -37,7 +37,7 @@ final class RoundKeeper {
 
     private static final int EXPANDING = -1;
 
-    private final Shards shards;
+    private final ShardExchange shards;
     private final BatchExchange exchange;
     private final int self;
     private final int[][] targets;
@@ -66,7 +66,7 @@ final class RoundKeeper {
     private int stage;
     private long sinceNanos;
 
-    RoundKeeper(Shards shards, BatchExchange exchange, int self) {
+    RoundKeeper(ShardExchange shards, BatchExchange exchange, int self) {
         this.shards = shards;
         this.exchange = exchange;
         this.self = self;

@@ -1,5 +1,7 @@
 package org.reachline.explore.worker;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +21,8 @@ import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.ShardExchange;
+import org.reachline.explore.shard.ShardSnapshots;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
@@ -42,7 +46,10 @@ final class ShardOwner implements AutoCloseable {
 
     private final Timekeeper time;
     private final IdleScout scout;
-    private Shards shards;
+
+    /** They are {@link Shards} until the states are counted, and may then be {@link BackwardShards}. */
+    private ShardExchange shards;
+
     private @Nullable RoundKeeper rounds;
     private @Nullable BatchExchange exchange;
     private @Nullable StateReader reader;
@@ -76,13 +83,14 @@ final class ShardOwner implements AutoCloseable {
         MemoryPool memory = session.environment().memory();
         notes.add(new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes())));
         shards = Tables.open(session, seat, join);
-        setsNeedRounds = session.space().needsRounds()
+        setsNeedRounds = session.space().tuning().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();
-        needsRounds = setsNeedRounds && session.space().under(join.encoding()).needsRounds();
+        needsRounds = setsNeedRounds
+                && session.space().under(join.encoding()).tuning().needsRounds();
         time = new Timekeeper(session.nanoTime());
         scout = new IdleScout(session, seat.number());
-        if (!session.space().under(join.encoding()).gainsByScouts()
+        if (!session.space().under(join.encoding()).tuning().gainsByScouts()
                 || join.spill() != null
                 || session.space().stretches(join.encoding()).isPresent()) {
             scout.close();
@@ -100,7 +108,7 @@ final class ShardOwner implements AutoCloseable {
         switch (order) {
             case WaveOrder.Begin _ -> {
                 if (exchange.owners().getFirst().equals(seat)) {
-                    shards.addEntries();
+                    forward().addEntries();
                 }
             }
             case WaveOrder.Load load -> load(load, exchange.owners());
@@ -111,7 +119,7 @@ final class ShardOwner implements AutoCloseable {
                         graph.share(
                                 exchange.owners().indexOf(seat),
                                 exchange.owners().size()),
-                        shards.beginLoading(),
+                        forward().beginLoading(),
                         notes::add);
             case WaveOrder.Poll poll -> {
                 enter(poll.phase());
@@ -122,15 +130,18 @@ final class ShardOwner implements AutoCloseable {
             }
             case WaveOrder.Survey survey ->
                 notes.add(new Note.Surveyed(
-                        seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
-            case WaveOrder.ListMarkings list -> shards.listWhileCounting(list.mostMarkings(), list.mostBytes());
+                        seat.number(), forward().takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
+            case WaveOrder.ListMarkings list -> forward().listWhileCounting(list.mostMarkings(), list.mostBytes());
             case WaveOrder.KeepParts _ -> keepsParts = true;
             case WaveOrder.Save save -> save(save, exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
                 scout.close();
                 shards = owning
-                        ? shards.turnBackward(
-                                assignment.map(), assignment.owners().indexOf(seat), Tables.filesOf(session, seat))
+                        ? forward()
+                                .turnBackward(
+                                        assignment.map(),
+                                        assignment.owners().indexOf(seat),
+                                        Tables.filesOf(session, seat))
                         : shards;
                 needsRounds = setsNeedRounds;
                 assign(assignment);
@@ -230,7 +241,9 @@ final class ShardOwner implements AutoCloseable {
         if (log.congested()) {
             return false;
         }
-        shards.takeLogged(false).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
+        if (shards instanceof ShardSnapshots logging) {
+            logging.takeLogged(false).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
+        }
         if (batches.deliver()) {
             return true;
         }
@@ -275,21 +288,22 @@ final class ShardOwner implements AutoCloseable {
                 && batches.owners().size() > 1
                 && !isWriting()
                 && !shards.outgoingIsLarge()
-                && scout.advance(shards);
+                && shards instanceof Shards searching
+                && scout.advance(searching);
     }
 
     private boolean count() {
         scout.close();
         spend(Activity.SEARCHING);
         if (keeper == null) {
-            shards.countSome().ifPresent(all -> {
+            forward().countSome().ifPresent(all -> {
                 tallies = all;
                 if (keepsParts) {
-                    shards.expectParts();
+                    forward().expectParts();
                 }
-                shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
+                forward().markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
                 keeper = new PartKeeper(
-                        session.environment(), worker, keepsParts ? shards.parts() : Collections.emptyIterator());
+                        session.environment(), worker, keepsParts ? forward().parts() : Collections.emptyIterator());
             });
             return true;
         }
@@ -305,10 +319,10 @@ final class ShardOwner implements AutoCloseable {
     WaveReport status(long networkBytes) {
         chargeTime();
         time.addHelp(shards.takeHelpedNanos());
-        if (shards.outgrowsOneOwner()) {
+        if (shards instanceof Shards searching && searching.outgrowsOneOwner()) {
             notes.add(new Note.Crowded());
         }
-        shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
+        takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
         if (shards instanceof BackwardShards backward) {
             backward.takeAnswers().forEach(answer -> notes.add(new Note.Answered(answer)));
         }
@@ -327,7 +341,7 @@ final class ShardOwner implements AutoCloseable {
                 shards.states(),
                 shards.memoryBytes(),
                 time.takeAccount(),
-                shards.takeWork(),
+                shards instanceof Shards searching ? searching.takeWork() : 0,
                 networkBytes,
                 List.copyOf(notes));
         notes.clear();
@@ -335,7 +349,12 @@ final class ShardOwner implements AutoCloseable {
     }
 
     List<Sighting> takeSightings() {
-        return shards.takeSightings();
+        return shards instanceof Shards searching ? searching.takeSightings() : List.of();
+    }
+
+    private Shards forward() {
+        checkState(shards instanceof Shards, "the states are counted");
+        return (Shards) shards;
     }
 
     private void assign(WaveOrder.Assign order) {
@@ -347,7 +366,7 @@ final class ShardOwner implements AutoCloseable {
             exchange = new BatchExchange(session, shards, order, self, inRounds, needsRounds, network);
             rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
             shards.assign(order.map(), self);
-            
+
             List<SearchMessage.Bundle> waiting = List.copyOf(early);
             early.clear();
             waiting.forEach(this::accept);
@@ -367,7 +386,7 @@ final class ShardOwner implements AutoCloseable {
 
     private void load(WaveOrder.Load order, List<SearchParty> owners) {
         reader = new CheckpointReader(
-                shards,
+                forward(),
                 new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
                 order.readings().stream()
                         .filter(reading -> reading.worker() == seat.number())
@@ -382,16 +401,16 @@ final class ShardOwner implements AutoCloseable {
             if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
                 var _ = session.files().sweep(seat.node(), order.sweep());
             }
-            shards.takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
-            shards.weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
+            forward().takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
+            forward().weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
             boolean copied = !session.isAlone(owners);
             writer = new CheckpointWriter(
                     checkpoint,
                     log,
                     new FileSeries(session, worker, prefix),
-                    shards.snapshot(batch -> BatchFile.of(batch, copied)),
-                    Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed),
+                    forward().snapshot(batch -> BatchFile.of(batch, copied)),
+                    Iterators.transform(forward().inPlaceOfLog(), BatchFile::uncompressed),
                     threads,
                     owners,
                     notes::add,

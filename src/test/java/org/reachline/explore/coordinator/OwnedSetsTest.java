@@ -23,6 +23,7 @@ import org.reachline.explore.message.Spill;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
@@ -535,7 +536,7 @@ class OwnedSetsTest {
             List<SetOrder.Answer> answers = new ArrayList<>();
             boolean more;
             do {
-                more = owners.stream().anyMatch(Shards::expand);
+                more = owners.stream().anyMatch(ShardExchange::expand);
                 portions++;
                 if (deliver(owners)) {
                     assertThat(orders.getLast()).matches(SetOrder::needsBatches, "may send batches");
@@ -546,9 +547,9 @@ class OwnedSetsTest {
             return answers;
         }
 
-        private static boolean deliver(List<? extends Shards> all) {
+        private static boolean deliver(List<? extends ShardExchange> all) {
             boolean any = false;
-            for (Shards sender : all) {
+            for (ShardExchange sender : all) {
                 while (sender.hasOutgoing()) {
                     any = true;
                     sender.drain((owner, batch) -> all.get(owner).absorb(batch));
@@ -559,7 +560,7 @@ class OwnedSetsTest {
 
         @Override
         public void close() {
-            owners.forEach(Shards::close);
+            owners.forEach(ShardExchange::close);
             assertThat(files).allMatch(left -> left.contents.isEmpty());
         }
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
@@ -204,7 +205,7 @@ class ClockSetShardsTest {
                 || owners.stream().anyMatch(owner -> owner.pendingMarkings() > 0));
     }
 
-    private record OrderedOutlet(List<Shards> owners, List<Deque<Runnable>> links) implements Shards.Outlet {
+    private record OrderedOutlet(List<Shards> owners, List<Deque<Runnable>> links) implements ShardExchange.Outlet {
         @Override
         public void send(int owner, byte[] batch) {
             links.get(owner).add(() -> owners.get(owner).absorb(batch));

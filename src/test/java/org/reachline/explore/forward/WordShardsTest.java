@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
@@ -180,7 +179,6 @@ class WordShardsTest {
         restored.forEach(Shards::close);
         assertThat(pool.usedBytes()).isZero();
     }
-
 
     @Test
     void aCounterThatOutgrowsItsFieldIsReported() {

@@ -223,7 +223,7 @@ final class Coverage {
                     orders.getLast() instanceof SetOrder.Compute(int _, SetOperation.TimeLocked _));
         } else if (order instanceof WaveOrder.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
-            note(Feature.SCOUTED, poll.starved() && world.space.gainsByScouts() && runsFreely(envelope));
+            note(Feature.SCOUTED, poll.starved() && world.space.tuning().gainsByScouts() && runsFreely(envelope));
         } else if (order instanceof WaveOrder.Assign next) {
             WaveOrder.Assign last = assignments.put(envelope.attempt(), next);
             hadFreeOwners |= next.map().hasFreeOwners();

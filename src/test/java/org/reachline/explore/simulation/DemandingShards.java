@@ -7,14 +7,14 @@ import java.lang.reflect.Method;
 import java.util.Arrays;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 
 /** Tables that make a small model run out of memory in the middle of any work, as a large one would. */
 final class DemandingShards extends AbstractInvocationHandler {
     private final MemoryAccount memory;
-    private Shards real;
+    private ShardExchange real;
     private long bytesPerState;
     private boolean owning;
 
@@ -44,7 +44,7 @@ final class DemandingShards extends AbstractInvocationHandler {
                         owning ? bytesPerState * Arrays.stream(real.states()).sum() : 0);
             }
             case "turnBackward" -> {
-                real = (Shards) result;
+                real = (ShardExchange) result;
                 // The moves between the markings take about as much as their sets.
                 bytesPerState *= 2;
                 result = Reflection.newProxy(BackwardShards.class, this);

@@ -18,6 +18,7 @@ import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.shard.Tuning;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.State;
@@ -156,18 +157,15 @@ record SmallSpace(
     }
 
     @Override
-    public boolean needsRounds() {
-        return inRounds;
-    }
-
-    @Override
-    public boolean canLeaveRounds() {
-        return real.canLeaveRounds();
-    }
-
-    @Override
-    public boolean gainsByScouts() {
-        return real.gainsByScouts() && (markingsPerOwner == 1 || !real.needsRounds());
+    public Tuning tuning() {
+        Tuning tuning = real.tuning();
+        return new Tuning(
+                inRounds,
+                tuning.canLeaveRounds(),
+                tuning.gainsByScouts() && (markingsPerOwner == 1 || !tuning.needsRounds()),
+                false,
+                tuning.outrunsPaths(),
+                tuning.sharesTables());
     }
 
     @Override
@@ -185,11 +183,6 @@ record SmallSpace(
     }
 
     @Override
-    public boolean outrunsPaths() {
-        return real.outrunsPaths();
-    }
-
-    @Override
     public boolean searchesBackward() {
         return real.searchesBackward();
     }
@@ -203,11 +196,6 @@ record SmallSpace(
     @Override
     public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
         return real.frugalPaths(encoding, goals, memory, files);
-    }
-
-    @Override
-    public boolean sharesTables() {
-        return real.sharesTables();
     }
 
     @Override

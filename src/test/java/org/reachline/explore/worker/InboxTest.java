@@ -34,6 +34,6 @@ class InboxTest {
     }
 
     private static Batch batch(int sender, int sequence) {
-        return Compression.plain(new byte[] {1}).addressed(0, sender, sequence, 0);
+        return Compression.plain(new byte[] {1}).addressed(0, sender, sequence);
     }
 }

@@ -146,7 +146,7 @@ class LauncherTest {
     void makingTheStartCacheDeletesOnlyOldStartCaches() throws Exception {
         String script = """
                 mkdir -p tidy/cache/{123,work-abcdef} && cd tidy && cp -r "../installed here/scripts" . && ln -s "../installed here/lib" .
-                export JAVA_HOME=$0 OMP_NUM_THREADS=2
+                export JAVA_HOME=$0 && echo 'echo 2' >scripts/count-cores
                 old=$("$PWD/scripts/start-cache" make false old)
                 test -d "$old" && touch -d '40 days ago' cache/notes.txt cache/* || exit
                 rm -r "$("$PWD/scripts/start-cache" make false new)" && ls cache
@@ -208,6 +208,15 @@ class LauncherTest {
         launch(List.of("env", options, "./reachline"), "check", pusher).expect(1);
         launch(List.of("env", options, "REACHLINE_JAVA_OPTIONS=-Xbad", "./reachline"), "check", pusher)
                 .expect(3);
+    }
+
+    @Test
+    void theCallersDescriptorsStayTheCallers() throws Exception {
+        String script = "./reachline check /dev/fd/10 --junit /dev/fd/9 --threads 1 --memory 64m 9>nine.xml 10<\"$0\"";
+
+        CommandRun.launch(folder, "bash", "-c", script, pusher).expect(1);
+
+        assertThat(folder.resolve("nine.xml")).content().contains("<failure");
     }
 
     @Test
@@ -418,7 +427,7 @@ class LauncherTest {
         // This JVM only writes the caches that it is asked for, and says which it is given.
         String script = """
                 mkdir -p damaged/jdk/bin && cd damaged && cp -r "../installed here"/{reachline,scripts} . && ln -s "../installed here/lib" .
-                export OMP_NUM_THREADS=2 REACHLINE_START_CACHE=on
+                export REACHLINE_START_CACHE=on && echo 'echo 2' >scripts/count-cores
                 echo "echo '$PWD/jdk'" >scripts/find-jdk && touch jdk/release
                 cat >jdk/bin/java <<'END'
                 #!/usr/bin/env bash

@@ -1,10 +1,10 @@
 package org.reachline.cli.option;
 
+import org.reachline.platform.time.SystemZone;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
 import org.reachline.platform.time.Durations;
@@ -22,7 +22,7 @@ public final class TimeConverter implements ITypeConverter<Instant> {
             }
             return switch (DateTimeFormatter.ISO_DATE_TIME.parseBest(
                     text.contains("T") ? text : text + "T00:00", OffsetDateTime::from, LocalDateTime::from)) {
-                case LocalDateTime local -> local.atZone(ZoneId.systemDefault()).toInstant();
+                case LocalDateTime local -> SystemZone.toInstant(local);
                 case TemporalAccessor zoned -> Instant.from(zoned);
             };
         } catch (DateTimeException | IllegalArgumentException _) {

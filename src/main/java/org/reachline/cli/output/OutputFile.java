@@ -1,5 +1,7 @@
 package org.reachline.cli.output;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import org.reachline.platform.store.Replacements;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -10,7 +12,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +46,15 @@ final class OutputFile implements AutoCloseable {
         Path named = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
         Path folder = Files.createDirectories(requireNonNull(named.getParent())).toRealPath();
         target = folder.resolve(named.getFileName());
-        PartialFiles.deleteAbandoned(target);
-        partial = PartialFiles.newName(target);
+        Path draft = Replacements.draftFolderFor(target).resolve(target.getFileName());
+        PartialFiles.deleteAbandoned(draft);
+        partial = PartialFiles.newName(draft);
         partial.toFile().deleteOnExit();
         channel = PartialFiles.create(partial);
+        if (!draft.equals(target)) {
+            // Others can look into the temporary folder.
+            Files.setPosixFilePermissions(partial, PosixFilePermissions.fromString("rw-------"));
+        }
         stream = Channels.newOutputStream(channel);
     }
 
@@ -79,7 +85,7 @@ final class OutputFile implements AutoCloseable {
             // Another file may have got this name since the command began.
             kind.requireReplaceable(target);
             DurableFiles.copyAccess(target, partial);
-            Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+            Replacements.replace(target, partial);
         }
     }
 

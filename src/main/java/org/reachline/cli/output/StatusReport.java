@@ -1,8 +1,8 @@
 package org.reachline.cli.output;
 
+import org.reachline.platform.time.SystemZone;
 import java.math.BigInteger;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ import org.reachline.platform.transport.Peer;
 /** A cluster's nodes, queue and newest jobs, for a person. */
 public final class StatusReport {
     private static final DateTimeFormatter DATE =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm").withZone(ZoneId.systemDefault());
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm");
 
     private StatusReport() {}
 
@@ -123,7 +123,7 @@ public final class StatusReport {
                     job.job(),
                     job.model(),
                     job.owner(),
-                    DATE.format(Instant.ofEpochMilli(job.submittedMillis())),
+                    DATE.format(SystemZone.toLocal(Instant.ofEpochMilli(job.submittedMillis()))),
                     job.status().word() + phase(job.progress()) + verdict(job) + otherEndings(job),
                     Wording.number(states));
         }

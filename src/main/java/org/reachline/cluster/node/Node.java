@@ -210,7 +210,15 @@ public final class Node implements AutoCloseable {
     }
 
     private void lock(Path data) throws IOException {
-        if (own(lockFile(data)).tryLock() == null) {
+        FileChannel file = own(lockFile(data));
+        boolean locked;
+        try {
+            locked = file.tryLock() != null;
+        } catch (IOException failure) {
+            throw new IOException(
+                    "cannot lock the data folder %s, so give one on a local disk: %s".formatted(data, failure.getMessage()), failure);
+        }
+        if (!locked) {
             throw new IOException("another node is using " + data);
         }
     }

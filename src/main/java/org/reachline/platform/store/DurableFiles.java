@@ -10,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
@@ -42,9 +41,9 @@ public final class DurableFiles {
         write(file, content, false);
     }
 
-    /** Like {@link #write}, but a file that exists keeps its owner, group and mode, and a link to it stays a link. */
+    /** Like {@link #write}, but a file that exists keeps its owner, group and mode, and a link to it stays a link. See {@link Replacements}. */
     public static void rewrite(Path file, byte[] bytes) throws IOException {
-        write(Files.exists(file) ? file.toRealPath() : file, new ByteArrayInputStream(bytes)::transferTo, true);
+        write(Files.exists(file) ? file.toRealPath() : file.toAbsolutePath(), new ByteArrayInputStream(bytes)::transferTo, true);
     }
 
     /**
@@ -85,7 +84,7 @@ public final class DurableFiles {
     private static void write(Path file, Content content, boolean keepAccess) throws IOException {
         Path folder = requireNonNull(file.toAbsolutePath().getParent());
         createFolders(folder);
-        Path partial = Files.createTempFile(folder, null, PARTIAL_SUFFIX);
+        Path partial = Files.createTempFile(keepAccess ? Replacements.draftFolderFor(file) : folder, null, PARTIAL_SUFFIX);
         try {
             try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
                 content.writeTo(Channels.newOutputStream(channel));
@@ -94,7 +93,7 @@ public final class DurableFiles {
                 }
                 channel.force(true);
             }
-            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            Replacements.replace(file.toAbsolutePath(), partial);
         } finally {
             Files.deleteIfExists(partial);
         }

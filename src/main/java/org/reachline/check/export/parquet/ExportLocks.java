@@ -1,5 +1,6 @@
 package org.reachline.check.export.parquet;
 
+import java.nio.channels.ClosedChannelException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -30,6 +31,8 @@ import org.reachline.states.numbered.IdRange;
  *   <li>Only the process whose turn it is changes anything outside {@code unfinished}, or takes a share.
  *   <li>Only a process that is alone deletes {@code unfinished}, and the file of locks with it.
  * </ul>
+ *
+ * <p>On a file system without locks, a process that writes all ids takes itself to be alone, and any other is refused.
  */
 final class ExportLocks implements AutoCloseable {
     private static final long TURN = Long.MAX_VALUE - 1;
@@ -41,15 +44,17 @@ final class ExportLocks implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final FileChannel channel;
-    private final FileLock share;
 
-    private ExportLocks(FileChannel channel, FileLock share) {
+    /** Null if the file system has no locks. */
+    private final @Nullable FileLock share;
+
+    private ExportLocks(FileChannel channel, @Nullable FileLock share) {
         this.channel = channel;
         this.share = share;
     }
 
     /** Makes the file and its folders as needed. Returns nothing if another process has some of these ids. */
-    static Optional<ExportLocks> take(Path file, IdRange ids) throws IOException {
+    static Optional<ExportLocks> take(Path file, IdRange ids, boolean allIds) throws IOException {
         for (int failures = 0; ; ) {
             Interruption.poll();
             Optional<Object> identity = identityOf(file);
@@ -64,6 +69,14 @@ final class ExportLocks implements AutoCloseable {
                     throw failure;
                 }
                 continue;
+            }
+            if (!canLock(channel)) {
+                if (allIds) {
+                    return Optional.of(new ExportLocks(channel, null));
+                }
+                channel.close();
+                throw new IllegalArgumentException("cannot lock " + file
+                        + ", which --part needs; write each part to a local disk, and copy them into one folder");
             }
             FileLock share = null;
             try (FileLock _ = awaitTurn(channel)) {
@@ -82,12 +95,15 @@ final class ExportLocks implements AutoCloseable {
         }
     }
 
-    FileLock awaitTurn() throws IOException {
-        return awaitTurn(channel);
+    @Nullable FileLock awaitTurn() throws IOException {
+        return share == null ? null : awaitTurn(channel);
     }
 
     /** Gives up the share, in this process's turn. Returns whether no other process has one. */
     boolean leave() throws IOException {
+        if (share == null) {
+            return true;
+        }
         share.release();
         try (FileLock all = tryLock(channel, 0, TURN)) {
             return all != null;
@@ -97,6 +113,16 @@ final class ExportLocks implements AutoCloseable {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    private static boolean canLock(FileChannel channel) throws ClosedChannelException {
+        try (FileLock _ = tryLock(channel, TURN, 1)) {
+            return true;
+        } catch (ClosedChannelException interrupted) {
+            throw interrupted;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** It polls, so that a time limit also ends the wait for a paused process. */

@@ -66,7 +66,7 @@ public final class ParquetExport {
 
     /** Fails if it would complete a graph with other {@code edges} than the check has counted, where it has. */
     public Written run(OptionalLong edges) throws IOException {
-        try (ExportLocks locks = ExportLocks.take(folder.lockFile(), share)
+        try (ExportLocks locks = ExportLocks.take(folder.lockFile(), share, share.equals(all))
                 .orElseThrow(() ->
                         new IllegalArgumentException("another export is writing these states into " + folder.path()))) {
             try {

@@ -41,7 +41,8 @@ class SurroundingsTest {
     /** Writes a new connection file over the one that it is given. */
     static final class Rewrite {
         public static void main(String[] file) throws Exception {
-            ClusterFile.create(List.of(new Peer("rewritten", "127.0.0.1", 1, ""))).write(Path.of(file[0]));
+            ClusterFile.create(List.of(new Peer("rewritten", "127.0.0.1", 1, "")))
+                    .write(Path.of(file[0]));
         }
     }
 
@@ -80,11 +81,13 @@ class SurroundingsTest {
                         mount -o remount,%s out || exit 9
                         reachline check lamp.tnces --junit out/report.xml && reachline export lamp.tnces -o out/graph.aut &&
                           jvm '%s' out/cluster.json
-                        """.formatted(folderMode, Rewrite.class.getName()))
-                .expect(0);
+                        """.formatted(folderMode, Rewrite.class.getName())).expect(0);
 
         assertThat(folder.resolve("report.xml")).content().contains("errors=\"0\"");
-        assertThat(folder.resolve("graph.aut")).content().startsWith("des (0, 1, 1)").doesNotEndWith(" ");
+        assertThat(folder.resolve("graph.aut"))
+                .content()
+                .startsWith("des (0, 1, 1)")
+                .doesNotEndWith(" ");
         assertThat(ClusterFile.read(folder.resolve("cluster.json")).catalog())
                 .extracting(Peer::name)
                 .containsExactly("rewritten");
@@ -163,7 +166,8 @@ class SurroundingsTest {
     }
 
     private CommandRun withOwnMounts(String script) throws Exception {
-        assumeTrue(bash("unshare -rm mount -t tmpfs none .").exitCode() == 0, "this user can have no mounts of its own");
+        assumeTrue(
+                bash("unshare -rm mount -t tmpfs none .").exitCode() == 0, "this user can have no mounts of its own");
         return bash(script, "unshare", "-rm");
     }
 
@@ -180,6 +184,7 @@ class SurroundingsTest {
                         .map(entry -> Path.of(entry).toAbsolutePath().toString())
                         .toList());
         Stream<String> command = Stream.of("bash", "-c", functions + script, System.getProperty("java.home"), classes);
-        return CommandRun.launch(folder, Stream.concat(Stream.of(wrapper), command).toArray());
+        return CommandRun.launch(
+                folder, Stream.concat(Stream.of(wrapper), command).toArray());
     }
 }

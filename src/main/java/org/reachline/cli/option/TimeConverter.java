@@ -1,6 +1,5 @@
 package org.reachline.cli.option;
 
-import org.reachline.platform.time.SystemZone;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -8,6 +7,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
 import org.reachline.platform.time.Durations;
+import org.reachline.platform.time.SystemZone;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

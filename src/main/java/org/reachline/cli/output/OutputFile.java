@@ -1,7 +1,5 @@
 package org.reachline.cli.output;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import org.reachline.platform.store.Replacements;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -13,9 +11,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Replacements;
 
 /**
  * A file that appears only when it is complete, with the access rights of the one that it replaces. A device, a pipe

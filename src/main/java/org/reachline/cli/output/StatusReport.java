@@ -1,6 +1,5 @@
 package org.reachline.cli.output;
 
-import org.reachline.platform.time.SystemZone;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -19,12 +18,12 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.model.task.OwnerTime;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.time.SystemZone;
 import org.reachline.platform.transport.Peer;
 
 /** A cluster's nodes, queue and newest jobs, for a person. */
 public final class StatusReport {
-    private static final DateTimeFormatter DATE =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm");
+    private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm");
 
     private StatusReport() {}
 

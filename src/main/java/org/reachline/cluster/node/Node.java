@@ -216,7 +216,9 @@ public final class Node implements AutoCloseable {
             locked = file.tryLock() != null;
         } catch (IOException failure) {
             throw new IOException(
-                    "cannot lock the data folder %s, so give one on a local disk: %s".formatted(data, failure.getMessage()), failure);
+                    "cannot lock the data folder %s, so give one on a local disk: %s"
+                            .formatted(data, failure.getMessage()),
+                    failure);
         }
         if (!locked) {
             throw new IOException("another node is using " + data);

@@ -43,7 +43,10 @@ public final class DurableFiles {
 
     /** Like {@link #write}, but a file that exists keeps its owner, group and mode, and a link to it stays a link. See {@link Replacements}. */
     public static void rewrite(Path file, byte[] bytes) throws IOException {
-        write(Files.exists(file) ? file.toRealPath() : file.toAbsolutePath(), new ByteArrayInputStream(bytes)::transferTo, true);
+        write(
+                Files.exists(file) ? file.toRealPath() : file.toAbsolutePath(),
+                new ByteArrayInputStream(bytes)::transferTo,
+                true);
     }
 
     /**
@@ -84,7 +87,8 @@ public final class DurableFiles {
     private static void write(Path file, Content content, boolean keepAccess) throws IOException {
         Path folder = requireNonNull(file.toAbsolutePath().getParent());
         createFolders(folder);
-        Path partial = Files.createTempFile(keepAccess ? Replacements.draftFolderFor(file) : folder, null, PARTIAL_SUFFIX);
+        Path partial =
+                Files.createTempFile(keepAccess ? Replacements.draftFolderFor(file) : folder, null, PARTIAL_SUFFIX);
         try {
             try (FileChannel channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
                 content.writeTo(Channels.newOutputStream(channel));

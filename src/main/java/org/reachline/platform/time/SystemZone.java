@@ -42,7 +42,9 @@ public final class SystemZone {
 
     private static ZoneOffset offsetAt(Instant instant) {
         ZoneId zone = ZoneId.systemDefault();
-        return zone.getId().startsWith("GMT") ? CLibrary.offsetAt(instant) : zone.getRules().getOffset(instant);
+        return zone.getId().startsWith("GMT")
+                ? CLibrary.offsetAt(instant)
+                : zone.getRules().getOffset(instant);
     }
 
     /** A class of its own, since linking takes longer than a short command's work. */

@@ -1,10 +1,10 @@
 package org.reachline.check.export.parquet;
 
-import java.nio.channels.ClosedChannelException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
@@ -95,7 +95,8 @@ final class ExportLocks implements AutoCloseable {
         }
     }
 
-    @Nullable FileLock awaitTurn() throws IOException {
+    @Nullable
+    FileLock awaitTurn() throws IOException {
         return share == null ? null : awaitTurn(channel);
     }
 

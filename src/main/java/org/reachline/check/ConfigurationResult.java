@@ -20,11 +20,20 @@ public record ConfigurationResult(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean deadlockAllowed,
         List<String> violated,
         List<Counterexample> counterexamples,
-        Reuse reuse) {
-    /** Returns the counterexamples, without that of a planned end. */
-    public List<Counterexample> findings() {
-        return counterexamples.stream()
-                .filter(found -> !deadlockAllowed || found.kind() != Counterexample.Kind.DEADLOCK)
-                .toList();
+        Reuse reuse)
+        implements ConfigurationVerdict {
+    @Override
+    public boolean hasDeadlock() {
+        return deadlock;
+    }
+
+    @Override
+    public boolean surelyEntered() {
+        return states.signum() > 0;
+    }
+
+    @Override
+    public boolean neverEntered() {
+        return !surelyEntered();
     }
 }

@@ -21,6 +21,9 @@ import org.reachline.model.language.text.Allowance;
  * @param location the declaration at fault
  * @param message says what is wrong there and how to mend it
  * @param further its failures in other configurations or with other subjects
+ * @param atMost stands in place of the value if that is only bounded
+ * @param atLeast the same for the shortest time
+ * @param provedBy says how it was decided, unless that was by a count
  */
 public record PropertyResult(
         String name,
@@ -32,9 +35,39 @@ public record PropertyResult(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String subject,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Location location,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PropertyResult> further) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PropertyResult> further,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger atMost,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger atLeast,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String provedBy) {
     public PropertyResult {
         further = Objects.requireNonNullElse(further, List.of());
+    }
+
+    public PropertyResult(
+            String name,
+            boolean holds,
+            @Nullable BigInteger value,
+            @Nullable BigInteger least,
+            @Nullable Counterexample counterexample,
+            @Nullable String configuration,
+            @Nullable String subject,
+            @Nullable Location location,
+            @Nullable String message,
+            List<PropertyResult> further) {
+        this(
+                name,
+                holds,
+                value,
+                least,
+                counterexample,
+                configuration,
+                subject,
+                location,
+                message,
+                further,
+                null,
+                null,
+                null);
     }
 
     public static PropertyResult failure(
@@ -59,8 +92,41 @@ public record PropertyResult(
         return holds ? Stream.empty() : Stream.concat(Stream.of(withFurther(List.of())), further.stream());
     }
 
-    private PropertyResult withFurther(List<PropertyResult> others) {
+    public PropertyResult withProof(String how, @Nullable BigInteger most, @Nullable BigInteger shortest) {
         return new PropertyResult(
-                name, holds, value, least, counterexample, configuration, subject, location, message, others);
+                name,
+                holds,
+                value,
+                least,
+                counterexample,
+                configuration,
+                subject,
+                location,
+                message,
+                further,
+                most,
+                shortest,
+                how);
+    }
+
+    public PropertyResult withPaths(@Nullable Counterexample path, List<PropertyResult> others) {
+        return new PropertyResult(
+                name,
+                holds,
+                value,
+                least,
+                path,
+                configuration,
+                subject,
+                location,
+                message,
+                others,
+                atMost,
+                atLeast,
+                provedBy);
+    }
+
+    private PropertyResult withFurther(List<PropertyResult> others) {
+        return withPaths(counterexample, others);
     }
 }

@@ -24,6 +24,7 @@ import org.reachline.semantics.warning.Warning;
         visible = true)
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Result.Complete.class, name = "complete"),
+    @JsonSubTypes.Type(value = Result.Decided.class, name = "decided"),
     @JsonSubTypes.Type(value = Result.Stopped.class, name = "stopped"),
     @JsonSubTypes.Type(
             value = Result.Pending.class,
@@ -44,6 +45,52 @@ public sealed interface Result {
     /** Is null unless the model was compared with an old one. */
     default @Nullable RevisionComparison against() {
         return null;
+    }
+
+    /** A result that gives a verdict on each requirement, or lists it as undecided. */
+    sealed interface Judged extends Result {
+        List<? extends ConfigurationVerdict> configurations();
+
+        List<PropertyResult> properties();
+
+        List<Undecided> undecided();
+
+        List<Warning> warnings();
+
+        JobWork work();
+
+        /** Returns the same result with other properties, other things undecided, and another comparison. */
+        Judged with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison);
+
+        /** Returns those of all configurations, and then those of the properties. */
+        default List<Counterexample> counterexamples() {
+            return Stream.concat(
+                            configurations().stream()
+                                    .flatMap(configuration -> configuration.counterexamples().stream()),
+                            propertyFailures().flatMap(failure -> Stream.ofNullable(failure.counterexample())))
+                    .toList();
+        }
+
+        /** Returns the names of the configurations that are known to have a state. */
+        default Set<String> entered() {
+            return configurations().stream()
+                    .filter(ConfigurationVerdict::surelyEntered)
+                    .map(ConfigurationVerdict::name)
+                    .collect(Collectors.toSet());
+        }
+
+        /** Returns the names that the undecided would have as findings. */
+        default List<String> undecidedNames() {
+            return undecided().stream().map(open -> open.asFinding().name()).toList();
+        }
+
+        default Stream<PropertyResult> propertyFailures() {
+            return properties().stream().flatMap(PropertyResult::failures);
+        }
+
+        default List<PropertyResult> failedProperties() {
+            return properties().stream().filter(property -> !property.holds()).toList();
+        }
     }
 
     /**
@@ -68,7 +115,7 @@ public sealed interface Result {
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             RevisionComparison against)
-            implements Result {
+            implements Judged {
         public Complete {
             properties = Objects.requireNonNullElse(properties, List.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());
@@ -77,6 +124,13 @@ public sealed interface Result {
         @Override
         public Status status() {
             return Status.COMPLETE;
+        }
+
+        @Override
+        public Complete with(
+                List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
+            return new Complete(
+                    model, job, states, edges, deadlock, configurations, judged, open, warnings, work, comparison);
         }
 
         /** Returns the same result, which says that the graph it was to keep is missing. */
@@ -98,34 +152,78 @@ public sealed interface Result {
                     other,
                     against);
         }
+    }
 
-        /** Returns those of all configurations, and then those of the properties. */
-        public List<Counterexample> counterexamples() {
-            return Stream.concat(
-                            configurations.stream().flatMap(configuration -> configuration.counterexamples().stream()),
-                            propertyFailures().flatMap(failure -> Stream.ofNullable(failure.counterexample())))
-                    .toList();
+    /**
+     * The verdicts on a model whose states are not all counted.
+     *
+     * @param deadlock null if none was found, and that is open in some configuration
+     * @param undecided all that is open. It is no pass.
+     * @param unjudgedWarnings the kinds of warning of which the model may have more than are listed
+     * @param error the limit that the count has met, if counts were asked for
+     */
+    @JsonIgnoreProperties(value = "status", allowGetters = true)
+    record Decided(
+            String model,
+            String job,
+            @Nullable Boolean deadlock,
+            List<DecidedConfiguration> configurations,
+            List<PropertyResult> properties,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided,
+            List<Warning> warnings,
+            List<String> unjudgedWarnings,
+            JobWork work,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String error,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            RevisionComparison against)
+            implements Judged {
+        public Decided {
+            undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
-        /** Returns the names of the configurations that have a state. */
-        public Set<String> entered() {
-            return configurations.stream()
-                    .filter(one -> one.states().signum() > 0)
-                    .map(ConfigurationResult::name)
-                    .collect(Collectors.toSet());
+        @Override
+        public Status status() {
+            return Status.DECIDED;
         }
 
-        /** Returns the names that the undecided would have as findings. */
-        public List<String> undecidedNames() {
-            return undecided.stream().map(open -> open.asFinding().name()).toList();
+        /** Whether the model may have warnings of a kind that are not listed. */
+        public boolean leavesUnjudged(Warning.Kind kind) {
+            return unjudgedWarnings.contains(kind.allowance().word());
         }
 
-        public Stream<PropertyResult> propertyFailures() {
-            return properties.stream().flatMap(PropertyResult::failures);
+        @Override
+        public Decided with(
+                List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
+            return new Decided(
+                    model,
+                    job,
+                    deadlock,
+                    configurations,
+                    judged,
+                    open,
+                    warnings,
+                    unjudgedWarnings,
+                    work,
+                    error,
+                    comparison);
         }
 
-        public List<PropertyResult> failedProperties() {
-            return properties.stream().filter(property -> !property.holds()).toList();
+        public Decided withConfigurations(List<DecidedConfiguration> others) {
+            return new Decided(
+                    model,
+                    job,
+                    deadlock,
+                    others,
+                    properties,
+                    undecided,
+                    warnings,
+                    unjudgedWarnings,
+                    work,
+                    error,
+                    against);
         }
     }
 

@@ -102,7 +102,7 @@ public record RevisionComparison(
         if (!fresh.isEmpty()) {
             return error == null ? Verdict.NEW : Verdict.UNSURE;
         }
-        return status == Status.COMPLETE
+        return status.hasVerdicts()
                         && unchecked.isEmpty()
                         && undecided.isEmpty()
                         && weakened.isEmpty()
@@ -167,19 +167,7 @@ public record RevisionComparison(
     /** Returns the same result with this comparison. */
     public Result addedTo(Result result) {
         return switch (result) {
-            case Result.Complete it ->
-                new Result.Complete(
-                        it.model(),
-                        it.job(),
-                        it.states(),
-                        it.edges(),
-                        it.deadlock(),
-                        it.configurations(),
-                        it.properties(),
-                        it.undecided(),
-                        it.warnings(),
-                        it.work(),
-                        this);
+            case Result.Judged it -> it.with(it.properties(), it.undecided(), this);
             case Result.Stopped it -> new Result.Stopped(it.model(), it.job(), it.counterexample(), it.work(), this);
             case Result.Unanswered it ->
                 new Result.Unanswered(it.model(), it.job(), it.status(), it.error(), it.counterexamples(), this);

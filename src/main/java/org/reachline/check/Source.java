@@ -11,6 +11,9 @@ public enum Source {
     COMPOSED,
     @JsonProperty("explored")
     EXPLORED,
+    /** Proofs and walks have decided it without a count. */
+    @JsonProperty("proved")
+    PROVED,
     /** No answer was needed: the configuration is never entered. */
     @JsonProperty("none")
     NONE

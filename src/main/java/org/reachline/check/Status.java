@@ -8,6 +8,7 @@ public enum Status {
     QUEUED,
     RUNNING,
     COMPLETE,
+    DECIDED,
     STOPPED,
     INVALID,
     REFUSED,
@@ -16,7 +17,12 @@ public enum Status {
 
     /** Tells whether a job that has ended so has judged its model. Any other might get further in another run. */
     public boolean isAnswer() {
-        return this == COMPLETE || this == STOPPED || this == INVALID;
+        return hasVerdicts() || this == STOPPED || this == INVALID;
+    }
+
+    /** Tells whether its result is a {@link Result.Judged}. */
+    public boolean hasVerdicts() {
+        return this == COMPLETE || this == DECIDED;
     }
 
     /** Returns the word that users see. */

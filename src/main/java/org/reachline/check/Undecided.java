@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
@@ -9,22 +10,28 @@ import org.reachline.model.Property;
 import org.reachline.model.language.pnml.UnreadToolData;
 
 /**
- * A property or a denied kind of warning that a complete check has neither found to fail nor to hold, or a part of the
+ * A property or a denied kind of warning that a check has neither found to fail nor to hold, or a part of the
  * model that it could not read. It is no pass.
  *
  * @param configuration null for one of the model's own properties
  * @param message says why, and how to decide or waive it
+ * @param kind is null unless it is a deadlock or an invariant
  */
 public record Undecided(
         String name,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String configuration,
         Location location,
-        String message) {
+        String message,
+        @JsonInclude(JsonInclude.Include.NON_NULL) Counterexample.@Nullable Kind kind) {
     /** The name under which the job of a query leaves the model's own properties open. The web page knows it too. */
     public static final String OF_QUERY = "properties (the job is a query)";
 
     /** Comes before a tool's name. */
     public static final String TOOL_DATA = "tool_data ";
+
+    public Undecided(String name, @Nullable String configuration, Location location, String message) {
+        this(name, configuration, location, message, null);
+    }
 
     /** Returns what keeps the job of a query from passing for a check of its model, or nothing for any other job. */
     public static Stream<Undecided> ofQuery(List<Property> asked) {
@@ -51,7 +58,7 @@ public record Undecided(
 
     /** Returns what it would be if it failed. */
     public Finding asFinding() {
-        return new Finding(Counterexample.Kind.PROPERTY, name, null, configuration);
+        return new Finding(Objects.requireNonNullElse(kind, Counterexample.Kind.PROPERTY), name, null, configuration);
     }
 
     @Override

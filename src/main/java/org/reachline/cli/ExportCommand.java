@@ -109,7 +109,7 @@ final class ExportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        CheckOptions options = flags.options();
+        CheckOptions options = flags.options().withVerdictsOnly(false);
         checkArgument(!options.failFast(), "export needs the whole graph, so it cannot --fail-fast");
         checkArgument(
                 constants.values().isEmpty() || job == null, "a job's constants are fixed, so --set needs a MODEL");

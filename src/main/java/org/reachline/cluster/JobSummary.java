@@ -17,7 +17,7 @@ import org.reachline.model.task.Progress;
  * One line of the list of jobs. Times count from the epoch.
  *
  * @param endedMillis is 0 until the job has ended
- * @param verdicts is empty unless the job is complete
+ * @param verdicts is empty unless the job is complete or decided
  * @param findings those that the verdicts do not show: failed properties, or all that a job found before it ended early
  * @param undecided what a complete job has left undecided, named as findings are; a query has its entry whatever its status
  * @param error the start of the result's
@@ -53,8 +53,15 @@ public record JobSummary(
         return undecided.contains(Undecided.OF_QUERY);
     }
 
-    /** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
-    public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
+    /** What was found in one configuration. A planned end does not count as a {@code deadlock}. The states are null if they are not counted. */
+    public record Verdict(
+            String name,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            BigInteger states,
+
+            boolean deadlock,
+            List<String> violated) {}
 
     public record OtherEnding(Status status, long endedMillis) {}
 }

@@ -60,9 +60,7 @@ public final class RevisionComparer {
 
     /** Whether a result is of a valid model, whose check has ended by itself. */
     public static boolean appliesTo(Result result) {
-        return result.status() == Status.COMPLETE
-                || result.status() == Status.STOPPED
-                || result.status() == Status.FAILED;
+        return result.status().hasVerdicts() || result.status() == Status.STOPPED || result.status() == Status.FAILED;
     }
 
     /** Checks a further model for the same job. */
@@ -239,7 +237,7 @@ public final class RevisionComparer {
     }
 
     private List<String> undecided() {
-        return revised.result instanceof Result.Complete complete ? complete.undecidedNames() : List.of();
+        return revised.result instanceof Result.Judged judged ? judged.undecidedNames() : List.of();
     }
 
     /**
@@ -247,7 +245,7 @@ public final class RevisionComparer {
      * properties whose values cannot be compared.
      */
     private @Nullable String doubt(Set<Finding> fresh) {
-        if (oldResult instanceof Result.Complete earlier) {
+        if (oldResult instanceof Result.Judged earlier) {
             Set<String> undecided = Set.copyOf(earlier.undecidedNames());
             List<String> open = fresh.isEmpty() ? ownPropertiesAmong(undecided) : names(fresh);
             return !open.isEmpty() && undecided.containsAll(open) ? "undecided: " + String.join(", ", open) : null;

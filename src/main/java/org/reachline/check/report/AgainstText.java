@@ -77,7 +77,7 @@ public final class AgainstText {
         if (against.hasInvalidOld()) {
             return "the old model is invalid, so nothing is compared";
         }
-        boolean complete = status == Status.COMPLETE;
+        boolean complete = status.hasVerdicts();
         if (complete && against.undecided().isEmpty() && against.unchecked().isEmpty()) {
             return withoutNewFindings(against);
         }
@@ -86,7 +86,7 @@ public final class AgainstText {
 
     private static String whatIsOpen(RevisionComparison against, Status status) {
         return switch (status) {
-            case COMPLETE -> {
+            case COMPLETE, DECIDED -> {
                 if (!against.undecided().isEmpty()) {
                     yield "undecided: " + Wording.some(against.undecided());
                 }

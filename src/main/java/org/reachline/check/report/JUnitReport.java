@@ -2,7 +2,6 @@ package org.reachline.check.report;
 
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashMultiset;
@@ -14,17 +13,20 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.ConfigurationResult;
+import org.reachline.check.ConfigurationVerdict;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
@@ -113,18 +115,18 @@ public final class JUnitReport {
     public static JUnitReport of(Result result, Supplier<Model> model, boolean newOnly) {
         Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
         Suite suite = switch (result) {
-            case Result.Complete complete ->
+            case Result.Judged judged ->
                 new Suite(
                         result.model(),
-                        complete.work().seconds(),
+                        judged.work().seconds(),
                         Streams.concat(
-                                        complete.configurations().stream()
-                                                .map(row -> caseOf(row, result.against(), playback)),
-                                        complete.properties().stream()
+                                        judged.configurations().stream().map(row -> caseOf(row, judged, playback)),
+                                        judged.properties().stream()
                                                 .map(property -> caseOf(property, result.against(), playback)),
-                                        complete.undecided().stream().map(JUnitReport::caseOf))
+                                        judged.undecided().stream().map(JUnitReport::caseOf),
+                                        failedCount(judged))
                                 .toList(),
-                        complete.warnings().stream().map(Warning::toString).toList());
+                        judged.warnings().stream().map(Warning::toString).toList());
             case Result.Stopped stopped -> {
                 Counterexample found = stopped.counterexample();
                 Case only = Case.failure(
@@ -223,11 +225,21 @@ public final class JUnitReport {
         return new Case("new findings", mark, AgainstText.verdict(against, result.status()), detail);
     }
 
-    private static Case caseOf(
-            ConfigurationResult row, @Nullable RevisionComparison against, Supplier<Playback> playback) {
-        String verdict = VerdictText.of(row, List.of(), List.of(), against);
+    private static Stream<Case> failedCount(Result.Judged result) {
+        return result instanceof Result.Decided decided && decided.error() != null
+                ? Stream.of(new Case(WHOLE_MODEL, Mark.ERROR, "not counted: " + decided.error(), decided.error()))
+                : Stream.empty();
+    }
+
+    /** A deadlock or an invariant that is undecided has a case of its own, and keeps its configuration from passing. */
+    private static Case caseOf(ConfigurationVerdict row, Result.Judged result, Supplier<Playback> playback) {
+        List<String> open = result.undecided().stream()
+                .filter(one -> one.kind() != null && row.name().equals(one.configuration()))
+                .map(Undecided::name)
+                .toList();
+        String verdict = VerdictText.of(row, List.of(), open, result.against());
         return row.findings().isEmpty()
-                ? new Case(row.name(), row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED, verdict, "")
+                ? new Case(row.name(), row.neverEntered() || !open.isEmpty() ? Mark.SKIPPED : Mark.PASSED, verdict, "")
                 : Case.failure(row.name(), verdict, row.findings(), playback);
     }
 
@@ -235,11 +247,13 @@ public final class JUnitReport {
             PropertyResult property, @Nullable RevisionComparison against, Supplier<Playback> playback) {
         List<String> failures = VerdictText.failures(property, against);
         String name = "property " + property.title();
-        String measured = Joiner.on("\n")
-                .skipNulls()
-                .join(
-                        property.value() == null ? null : "value: " + property.value(),
-                        property.least() == null ? null : "least: " + property.least());
+        String measured = Stream.of(
+                        Map.entry("value: ", VerdictText.value(property, BigInteger::toString)),
+                        Map.entry("least: ", VerdictText.least(property, BigInteger::toString)),
+                        Map.entry("decided by: ", Objects.requireNonNullElse(property.provedBy(), "")))
+                .filter(line -> !line.getValue().isEmpty())
+                .map(line -> line.getKey() + line.getValue())
+                .collect(Collectors.joining("\n"));
         if (failures.isEmpty()) {
             return new Case(name, Mark.PASSED, "", measured);
         }
@@ -257,7 +271,11 @@ public final class JUnitReport {
     }
 
     private static Case caseOf(Undecided open) {
-        return new Case("property " + open.asFinding().name(), Mark.ERROR, open.toString(), open.message());
+        return new Case(
+                (open.kind() == null ? "property " : "") + open.asFinding().name(),
+                Mark.ERROR,
+                open.toString(),
+                open.message());
     }
 
     private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {

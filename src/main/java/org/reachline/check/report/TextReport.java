@@ -6,10 +6,11 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.ConfigurationResult;
+import org.reachline.check.ConfigurationVerdict;
 import org.reachline.check.Finding;
 import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
@@ -39,7 +40,7 @@ public final class TextReport {
         TextReport report = new TextReport(model, result.against());
         report.addComparison(result);
         switch (result) {
-            case Result.Complete complete -> report.addComplete(complete);
+            case Result.Judged judged -> report.addJudged(judged);
             case Result.Stopped stopped -> {
                 report.lines.add(stopped.model() + ": STOPPED at the first counterexample");
                 report.addCounterexamples(stopped);
@@ -73,10 +74,9 @@ public final class TextReport {
         }
     }
 
-    private void addComplete(Result.Complete result) {
+    private void addJudged(Result.Judged result) {
         lines.add((against == null ? result.model() + ": " : "  In all: ") + VerdictText.of(result));
-        String edges = result.edges() == null ? "" : ", " + Wording.count(result.edges(), "edge");
-        lines.add("  " + Wording.count(result.states(), "state") + edges + ", " + work(result.work()));
+        lines.add("  " + counts(result) + ", " + work(result.work()));
         if (result.work().graphMissing()) {
             lines.add("  The graph was not kept: the store is too small or could not be written, or the time ran out.");
         }
@@ -86,10 +86,10 @@ public final class TextReport {
         result.propertyFailures().forEach(failure -> failures.put(failure.configuration(), Finding.of(failure)));
         ListMultimap<String, String> undecided = ArrayListMultimap.create();
         result.undecided().forEach(open -> undecided.put(open.configuration(), open.name()));
-        for (ConfigurationResult row : result.configurations()) {
+        for (ConfigurationVerdict row : result.configurations()) {
             table.add(
                     row.name(),
-                    Wording.number(row.states()),
+                    row.states() == null ? "-" : Wording.number(row.states()),
                     row.edges() == null ? "-" : Wording.number(row.edges()),
                     VerdictText.of(row, failures.get(row.name()), undecided.get(row.name()), against),
                     origin(row.reuse()));
@@ -106,20 +106,55 @@ public final class TextReport {
         }
         addCounterexamples(result);
         addWarnings(result.warnings());
+        if (result instanceof Result.Decided decided) {
+            addLimitsOfProofs(decided);
+        }
     }
 
-    private void addOwnProperties(Result.Complete result) {
+    private static String counts(Result.Judged result) {
+        return switch (result) {
+            case Result.Complete complete ->
+                Wording.count(complete.states(), "state")
+                        + (complete.edges() == null ? "" : ", " + Wording.count(complete.edges(), "edge"));
+            case Result.Decided decided ->
+                decided.error() == null
+                        ? "Decided without counting the states"
+                        : "The count has failed (" + decided.error() + ")";
+        };
+    }
+
+    private void addLimitsOfProofs(Result.Decided result) {
+        List<String> places = result.configurations().stream()
+                .flatMap(row -> row.notShownBounded().stream())
+                .distinct()
+                .toList();
+        if (!places.isEmpty() || !result.unjudgedWarnings().isEmpty()) {
+            lines.add("");
+        }
+        if (!result.unjudgedWarnings().isEmpty()) {
+            lines.add("  Warnings that only a count can settle: " + String.join(", ", result.unjudgedWarnings()));
+        }
+        if (!places.isEmpty()) {
+            lines.add("  Places that were not shown to be bounded: " + Wording.some(places));
+        }
+    }
+
+    private void addOwnProperties(Result.Judged result) {
         List<PropertyResult> own = result.properties().stream()
                 .filter(property -> Allowance.named(property.name()).isEmpty())
                 .toList();
         if (!own.isEmpty()) {
-            boolean anyLeast = own.stream().anyMatch(property -> property.least() != null);
-            TextTable table = new TextTable("Property", "Verdict", ">Value", anyLeast ? ">Least" : "");
+            boolean anyLeast =
+                    own.stream().anyMatch(property -> property.least() != null || property.atLeast() != null);
+            boolean anyProof = own.stream().anyMatch(property -> property.provedBy() != null);
+            TextTable table = new TextTable(
+                    "Property", "Verdict", ">Value", anyLeast ? ">Least" : "", anyProof ? "Decided by" : "");
             own.forEach(property -> table.add(
                     property.title(),
                     property.holds() ? "holds" : "FAILS",
-                    property.value() == null ? "" : Wording.number(property.value()),
-                    property.least() == null ? "" : Wording.number(property.least())));
+                    VerdictText.value(property, Wording::number),
+                    VerdictText.least(property, Wording::number),
+                    Objects.requireNonNullElse(property.provedBy(), "")));
             lines.add("");
             table.lines().forEach(line -> lines.add("  " + line));
         }
@@ -152,6 +187,8 @@ public final class TextReport {
         return switch (reuse.source()) {
             case NONE -> "";
             case STORED -> "reused";
+            case PROVED ->
+                "decided" + (reuse.reused().isEmpty() ? "" : " (reused: " + Wording.some(reuse.reused()) + ")");
             case COMPOSED -> "composed" + changes(reuse);
             case EXPLORED -> "explored" + changes(reuse);
         };

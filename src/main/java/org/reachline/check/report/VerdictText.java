@@ -3,13 +3,15 @@ package org.reachline.check.report;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.ConfigurationResult;
+import org.reachline.check.ConfigurationVerdict;
 import org.reachline.check.Counterexample.Kind;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
@@ -24,11 +26,17 @@ public final class VerdictText {
 
     private VerdictText() {}
 
-    /** Whether a result is complete, and nothing was found or left undecided. */
+    /** Whether a result has all that was asked for, and nothing was found or left undecided. */
     public static boolean isClean(Result result) {
-        return result instanceof Result.Complete complete
-                && complete.undecided().isEmpty()
+        return result instanceof Result.Judged judged
+                && judged.undecided().isEmpty()
+                && !lacksWantedCounts(result)
                 && Findings.of(result).isEmpty();
+    }
+
+    /** Whether a result has its verdicts, but its count has met a limit. */
+    public static boolean lacksWantedCounts(Result result) {
+        return result instanceof Result.Decided decided && decided.error() != null;
     }
 
     /** Returns a line for each failure of a property, the new ones first. */
@@ -46,7 +54,7 @@ public final class VerdictText {
      * findings come before known ones.
      */
     static String of(
-            ConfigurationResult configuration,
+            ConfigurationVerdict configuration,
             List<Finding> failing,
             List<String> undecided,
             @Nullable RevisionComparison against) {
@@ -66,7 +74,7 @@ public final class VerdictText {
         if (!undecided.isEmpty()) {
             findings.add("UNDECIDED " + Wording.some(undecided));
         }
-        if (configuration.states().signum() == 0) {
+        if (configuration.neverEntered()) {
             findings.addFirst("never entered");
         } else if (findings.isEmpty()) {
             findings.add(configuration.deadlockAllowed() ? "ok, a planned end" : "ok");
@@ -86,7 +94,7 @@ public final class VerdictText {
                 .collect(Collectors.joining(", "));
     }
 
-    static String of(Result.Complete result) {
+    static String of(Result.Judged result) {
         long deadlocks = result.configurations().stream()
                 .filter(VerdictText::isDeadlocked)
                 .count();
@@ -111,10 +119,13 @@ public final class VerdictText {
         if (!result.undecided().isEmpty()) {
             findings.add(undecided(result.undecidedNames()));
         }
+        if (lacksWantedCounts(result)) {
+            findings.add(findings.isEmpty() ? "all requirements hold, but the states are NOT COUNTED" : "NOT COUNTED");
+        }
         if (!findings.isEmpty()) {
             return String.join(", ", findings);
         }
-        return result.deadlock()
+        return result.configurations().stream().anyMatch(ConfigurationVerdict::hasDeadlock)
                 ? "ok, no deadlock but a planned end, and no violated invariant"
                 : "ok, no deadlock and no violated invariant";
     }
@@ -123,7 +134,28 @@ public final class VerdictText {
         return "UNDECIDED: " + Wording.some(names);
     }
 
-    private static boolean isDeadlocked(ConfigurationResult configuration) {
-        return configuration.deadlock() && !configuration.deadlockAllowed();
+    private static boolean isDeadlocked(ConfigurationVerdict configuration) {
+        return configuration.hasDeadlock() && !configuration.deadlockAllowed();
+    }
+
+    /** Returns the longest time or the bound of a property, which may be known only as "at most 12". It is empty if there is none. */
+    static String value(PropertyResult property, Function<BigInteger, String> spelling) {
+        return measure(property.value(), "at most ", property.atMost(), spelling);
+    }
+
+    /** The same for its shortest time. */
+    static String least(PropertyResult property, Function<BigInteger, String> spelling) {
+        return measure(property.least(), "at least ", property.atLeast(), spelling);
+    }
+
+    private static String measure(
+            @Nullable BigInteger exact,
+            String words,
+            @Nullable BigInteger bound,
+            Function<BigInteger, String> spelling) {
+        if (exact != null) {
+            return spelling.apply(exact);
+        }
+        return bound == null ? "" : words + spelling.apply(bound);
     }
 }

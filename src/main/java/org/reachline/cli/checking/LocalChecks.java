@@ -143,7 +143,7 @@ final class LocalChecks implements Checks {
     private static boolean deservesMoreRoom(Result result, OpenModels.Seat seat) {
         Stream<String> causes = switch (result) {
             case Result.Unanswered ended when ended.status() == Status.FAILED -> Stream.of(ended.error());
-            case Result.Complete complete -> complete.undecided().stream().map(Undecided::message);
+            case Result.Judged judged -> judged.undecided().stream().map(Undecided::message);
             default -> Stream.empty();
         };
         return seat.wasShared()

@@ -21,7 +21,7 @@ public final class ExitCode {
             return of(result);
         }
         return switch (against.verdict(result.status())) {
-            case NOTHING_NEW -> CLEAN;
+            case NOTHING_NEW -> VerdictText.lacksWantedCounts(result) ? NO_VERDICT : CLEAN;
             case NEW -> FOUND;
             case UNSURE -> NO_VERDICT;
         };
@@ -29,7 +29,7 @@ public final class ExitCode {
 
     public static int of(Result result) {
         return switch (result.status()) {
-            case COMPLETE, STOPPED -> {
+            case COMPLETE, DECIDED, STOPPED -> {
                 if (!Findings.of(result).isEmpty()) {
                     yield FOUND;
                 }

@@ -40,6 +40,12 @@ public final class CheckFlags {
     private boolean failFast;
 
     @Option(
+            names = "--verdicts-only",
+            description =
+                    "End once every requirement is decided, and count no states for their own sake. Only for check and submit.")
+    private boolean verdictsOnly;
+
+    @Option(
             names = "--checkpoint-every",
             paramLabel = "DURATION",
             description =
@@ -68,7 +74,8 @@ public final class CheckFlags {
                         failFast,
                         seconds(checkpointEvery),
                         seconds(timeLimit),
-                        keepGraph)
+                        keepGraph,
+                        verdictsOnly)
                 .resolve();
     }
 

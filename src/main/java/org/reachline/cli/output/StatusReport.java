@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.reachline.catalog.leftover.Leftover;
-import org.reachline.check.Status;
 import org.reachline.check.report.AgainstText;
 import org.reachline.check.report.TextTable;
 import org.reachline.check.report.VerdictText;
@@ -114,7 +114,7 @@ public final class StatusReport {
         for (JobSummary job : jobs) {
 
             BigInteger states = job.verdicts().stream()
-                    .map(JobSummary.Verdict::states)
+                    .flatMap(verdict -> Stream.ofNullable(verdict.states()))
                     .reduce(BigInteger::add)
                     .orElse(BigInteger.valueOf(job.progress().states()));
 
@@ -156,6 +156,6 @@ public final class StatusReport {
         if (!job.findings().isEmpty()) {
             return ", FINDINGS: " + Wording.some(job.findings()) + undecided;
         }
-        return job.status() == Status.COMPLETE && undecided.isEmpty() ? ", ok" : undecided;
+        return job.status().hasVerdicts() && undecided.isEmpty() && job.error() == null ? ", ok" : undecided;
     }
 }

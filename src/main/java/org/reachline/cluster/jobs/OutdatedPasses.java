@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
-import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
@@ -67,18 +66,10 @@ final class OutdatedPasses {
         if (added.isEmpty() && (outline.against() == null || !hasOldComparison(end))) {
             return result;
         }
-        Result.Complete old = decode(result);
-        return Packed.ofCargo(new Result.Complete(
-                old.model(),
-                old.job(),
-                old.states(),
-                old.edges(),
-                old.deadlock(),
-                old.configurations(),
+        Result.Judged old = decode(result);
+        return Packed.ofCargo(old.with(
                 old.properties(),
                 concat(old.undecided(), added),
-                old.warnings(),
-                old.work(),
                 amended(old.against(), end, Lists.transform(added, Undecided::name))));
     }
 
@@ -112,17 +103,17 @@ final class OutdatedPasses {
         return ModelReader.isNet(files);
     }
 
-    private Result.Complete decode(Packed result) {
+    private Result.Judged decode(Packed result) {
         openedBytes += Math.max(result.size(), result.plainSize());
         try (InputStream encoded = result.open()) {
-            return Cbor.readSharingTexts(encoded, Result.Complete.class);
+            return (Result.Judged) Cbor.readSharingTexts(encoded, Result.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private static boolean isCurrent(EndRecord end) {
-        return end.status() != Status.COMPLETE || end.rules().equals(JudgingRules.CURRENT);
+        return !end.status().hasVerdicts() || end.rules().equals(JudgingRules.CURRENT);
     }
 
     private static boolean hasOldComparison(EndRecord end) {

@@ -1,6 +1,7 @@
 package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,18 +35,23 @@ public record JobOutline(
     }
 
     public static JobOutline of(Result result) {
-        if (result instanceof Result.Complete complete) {
+        if (result instanceof Result.Judged judged) {
             return new JobOutline(
-                    complete.configurations().stream()
+                    judged.configurations().stream()
                             .map(one -> new JobSummary.Verdict(
-                                    one.name(), one.states(), one.deadlock() && !one.deadlockAllowed(), one.violated()))
+                                    one.name(),
+                                    one.neverEntered() ? BigInteger.ZERO : one.states(),
+                                    one.hasDeadlock() && !one.deadlockAllowed(),
+                                    one.violated()))
                             .toList(),
-                    complete.propertyFailures()
+                    judged.propertyFailures()
                             .map(failure -> Finding.of(failure).name())
                             .toList(),
-                    complete.undecidedNames(),
+                    judged.undecidedNames(),
                     result.against(),
-                    null);
+                    result instanceof Result.Decided decided && decided.error() != null
+                            ? Excerpts.of(decided.error(), LONGEST_ERROR)
+                            : null);
         }
         String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
         return new JobOutline(

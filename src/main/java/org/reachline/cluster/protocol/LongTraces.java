@@ -111,6 +111,13 @@ public final class LongTraces {
                         it.warnings(),
                         it.work(),
                         it.against());
+            case Result.Decided it ->
+                it.with(it.properties().stream().map(one -> map(one, change)).toList(), it.undecided(), it.against())
+                        .withConfigurations(it.configurations().stream()
+                                .map(one -> one.withCounterexamples(one.counterexamples().stream()
+                                        .map(change)
+                                        .toList()))
+                                .toList());
             case Result.Stopped it ->
                 new Result.Stopped(it.model(), it.job(), change.apply(it.counterexample()), it.work(), it.against());
             case Result.Unanswered it ->
@@ -138,16 +145,8 @@ public final class LongTraces {
     }
 
     private static PropertyResult map(PropertyResult it, UnaryOperator<Counterexample> change) {
-        return new PropertyResult(
-                it.name(),
-                it.holds(),
-                it.value(),
-                it.least(),
+        return it.withPaths(
                 it.counterexample() == null ? null : change.apply(it.counterexample()),
-                it.configuration(),
-                it.subject(),
-                it.location(),
-                it.message(),
                 it.further().stream().map(one -> map(one, change)).toList());
     }
 }

@@ -22,11 +22,12 @@ public record JobOptions(
         @Nullable Boolean failFast,
         @Nullable Double checkpointSeconds,
         @Nullable Double timeLimitSeconds,
-        @Nullable Boolean keepGraph) {
+        @Nullable Boolean keepGraph,
+        @Nullable Boolean verdictsOnly) {
     /** No check can tell a longer time from this one, which timers can still count in nanoseconds. */
     private static final Duration FOR_EVER = Duration.ofDays(36_500);
 
-    static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null, null, null);
+    static final JobOptions DEFAULT = new JobOptions(null, null, null, null, null, null, null, null, null);
 
     static JobOptions of(CheckOptions options) {
         return new JobOptions(
@@ -37,7 +38,8 @@ public record JobOptions(
                 options.failFast(),
                 options.checkpointMillis() / 1000.0,
                 options.timeLimitMillis() == 0 ? null : options.timeLimitMillis() / 1000.0,
-                options.keepGraph() ? true : null);
+                options.keepGraph() ? true : null,
+                options.verdictsOnly() ? true : null);
     }
 
     /** Throws {@link IllegalArgumentException} if a value is out of range, or two contradict each other. */
@@ -49,14 +51,15 @@ public record JobOptions(
         checkArgument(timeLimitSeconds == null || timeLimitSeconds > 0, "the time limit must be above 0");
         CheckOptions defaults = CheckOptions.DEFAULT;
         CheckOptions options = new CheckOptions(
-                Objects.requireNonNullElse(reuse, defaults.reuse()),
-                method == null ? defaults.method() : method(method),
-                Objects.requireNonNullElse(spread, defaults.spread()),
-                Objects.requireNonNullElse(maxStates, defaults.maxStates()),
-                Objects.requireNonNullElse(failFast, defaults.failFast()),
-                checkpointSeconds == null ? defaults.checkpointMillis() : millis(checkpointSeconds),
-                timeLimitSeconds == null ? 0 : millis(timeLimitSeconds),
-                Objects.requireNonNullElse(keepGraph, defaults.keepGraph()));
+                        Objects.requireNonNullElse(reuse, defaults.reuse()),
+                        method == null ? defaults.method() : method(method),
+                        Objects.requireNonNullElse(spread, defaults.spread()),
+                        Objects.requireNonNullElse(maxStates, defaults.maxStates()),
+                        Objects.requireNonNullElse(failFast, defaults.failFast()),
+                        checkpointSeconds == null ? defaults.checkpointMillis() : millis(checkpointSeconds),
+                        timeLimitSeconds == null ? 0 : millis(timeLimitSeconds),
+                        Objects.requireNonNullElse(keepGraph, defaults.keepGraph()))
+                .withVerdictsOnly(Objects.requireNonNullElse(verdictsOnly, false));
 
         if (options.method() == CheckOptions.Method.COMPOSE) {
             checkArgument(options.reuse(), "the method compose needs reuse");

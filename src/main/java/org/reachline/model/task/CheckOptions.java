@@ -14,6 +14,7 @@ import java.util.List;
  * @param timeLimitMillis how long the check may take once it has begun, or 0 for no limit
  * @param keepGraph whether each task's graph is stored before its answer is given, whatever that costs
  * @param passedOver the goals of one task that may be no findings, so that {@code failFast} does not stop at them
+ * @param verdictsOnly whether the check ends once everything is decided, unless it is to keep its graph
  */
 public record CheckOptions(
         boolean reuse,
@@ -26,7 +27,9 @@ public record CheckOptions(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepGraph,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Goal> passedOver) {
+        List<Goal> passedOver,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean verdictsOnly) {
     public static final CheckOptions DEFAULT = new CheckOptions(true, Method.AUTO, 0, 100_000_000_000L, false, 5_000);
 
     public CheckOptions(
@@ -38,7 +41,17 @@ public record CheckOptions(
             long checkpointMillis,
             long timeLimitMillis,
             boolean keepGraph) {
-        this(reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, List.of());
+        this(
+                reuse,
+                method,
+                spread,
+                maxStates,
+                failFast,
+                checkpointMillis,
+                timeLimitMillis,
+                keepGraph,
+                List.of(),
+                false);
     }
 
     public CheckOptions(
@@ -48,7 +61,16 @@ public record CheckOptions(
 
     public CheckOptions passingOver(List<Goal> goals) {
         return new CheckOptions(
-                reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, goals);
+                reuse,
+                method,
+                spread,
+                maxStates,
+                failFast,
+                checkpointMillis,
+                timeLimitMillis,
+                keepGraph,
+                goals,
+                verdictsOnly);
     }
 
     /** Lists what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
@@ -58,12 +80,32 @@ public record CheckOptions(
 
     /** For the tasks that follow a job's count, whose graphs no query reads. */
     public CheckOptions forFollowUps() {
-        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, false);
+        return new CheckOptions(
+                reuse,
+                method,
+                spread,
+                maxStates,
+                false,
+                checkpointMillis,
+                timeLimitMillis,
+                false,
+                List.of(),
+                verdictsOnly);
     }
 
     /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
     public CheckOptions withoutFailFast() {
-        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);
+        return new CheckOptions(
+                reuse,
+                method,
+                spread,
+                maxStates,
+                false,
+                checkpointMillis,
+                timeLimitMillis,
+                keepGraph,
+                List.of(),
+                verdictsOnly);
     }
 
     /** For a check by some method whose graph is to be read afterwards. */
@@ -73,7 +115,30 @@ public record CheckOptions(
 
     public CheckOptions withMaxStates(long most) {
         return new CheckOptions(
-                reuse, method, spread, most, failFast, checkpointMillis, timeLimitMillis, keepGraph, passedOver);
+                reuse,
+                method,
+                spread,
+                most,
+                failFast,
+                checkpointMillis,
+                timeLimitMillis,
+                keepGraph,
+                passedOver,
+                verdictsOnly);
+    }
+
+    public CheckOptions withVerdictsOnly(boolean only) {
+        return new CheckOptions(
+                reuse,
+                method,
+                spread,
+                maxStates,
+                failFast,
+                checkpointMillis,
+                timeLimitMillis,
+                keepGraph,
+                passedOver,
+                only);
     }
 
     /** Keeps a time limit that is shorter. */
@@ -87,7 +152,8 @@ public record CheckOptions(
                 checkpointMillis,
                 timeLimitMillis > 0 ? Math.min(timeLimitMillis, millis) : millis,
                 keepGraph,
-                passedOver);
+                passedOver,
+                verdictsOnly);
     }
 
     /** Returns the error of a job that has reached its time limit. */

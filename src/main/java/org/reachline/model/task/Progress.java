@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryBytes what all members hold together
  * @param time how the owners of its states have spent the present attempt
  * @param judging null unless it is at one of its claims, by either method
+ * @param verdicts null unless it is the progress of a whole job, and proofs or walks have begun
  */
 public record Progress(
         long states,
@@ -26,7 +27,8 @@ public record Progress(
         int usefulCores,
         long memoryBytes,
         OwnerTime time,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClaimAtHand judging) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClaimAtHand judging,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable VerdictsSoFar verdicts) {
     /** A group grows once its fullest member is this full, which leaves time for the move. */
     public static final double MEMORY_FILL = 0.7;
 
@@ -58,9 +60,23 @@ public record Progress(
         this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, null);
     }
 
+    public Progress(
+            long states,
+            long frontier,
+            Phase phase,
+            long cpuMillis,
+            int usefulCores,
+            long memoryBytes,
+            OwnerTime time,
+            @Nullable ClaimAtHand judging) {
+        this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, null);
+    }
+
     /** What a run is doing. */
     public enum Phase {
         PREPARING,
+        /** It seeks verdicts by walks and proofs, and counts no states. */
+        DECIDING,
 
         /** Its states are those known to exist, and until they are counted also those passed while waiting. Its frontier is 0 once it has all. */
         COMPOSING,
@@ -105,6 +121,10 @@ public record Progress(
 
     public Progress withJudging(@Nullable ClaimAtHand claim) {
         return new Progress(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, claim);
+    }
+
+    public Progress withVerdicts(@Nullable VerdictsSoFar known) {
+        return new Progress(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, known);
     }
 
     /** Takes the names of the task's claims, in the task's order. */

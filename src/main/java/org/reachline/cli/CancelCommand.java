@@ -58,7 +58,8 @@ final class CancelCommand implements Callable<Integer> {
                     if (!(e.getCause() instanceof UnknownJobException || e.getCause() instanceof ForbiddenException)) {
                         throw e;
                     }
-                    exitCode = CommandFailures.report(e, spec.commandLine().getErr());
+                    exitCode =
+                            CommandFailures.report(e, jobs, spec.commandLine().getErr());
                 }
             }
         } finally {

@@ -77,7 +77,7 @@ public final class Main {
             // Any argument may be quoted in a message or a report.
             if (CredentialForms.occurIn(String.join(" ", arguments))) {
                 String cause =
-                        "an argument holds a token or a connection file's text, and is not shown; give the file's path with --cluster";
+                        "an argument holds a secret, a token or a connection file's text, and is not shown; give the file's path with --cluster";
                 return refuse(new ParameterException(parser, cause), arguments, err);
             }
             int exitCode = parser.setOut(out)
@@ -88,7 +88,8 @@ public final class Main {
                     .registerConverter(Duration.class, new DurationConverter())
                     .setExecutionStrategy(Main::execute)
                     .setParameterExceptionHandler((failure, given) -> refuse(failure, given, err))
-                    .setExecutionExceptionHandler((failure, command, parsed) -> CommandFailures.report(failure, err))
+                    .setExecutionExceptionHandler(
+                            (failure, command, parsed) -> CommandFailures.report(failure, List.of(arguments), err))
                     .execute(arguments);
             return out.checkError()
                     ? CommandFailures.report(new IOException("cannot write to standard output"), err)
@@ -117,7 +118,7 @@ public final class Main {
     }
 
     private static int refuse(ParameterException failure, String[] arguments, PrintWriter err) {
-        int exitCode = CommandFailures.reportUsage(failure, err);
+        int exitCode = CommandFailures.reportUsage(failure, List.of(arguments), err);
         try {
             EarlierReports.replaceNamedIn(List.of(arguments));
         } catch (IOException unreplaced) {

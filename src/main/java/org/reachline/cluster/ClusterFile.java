@@ -49,7 +49,9 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
 
     public static ClusterFile read(Path file) throws IOException {
         try {
-            return JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
+            ClusterFile content = JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
+            checkArgument(content != null, "%s is not a Reachline connection file: it holds no JSON object", file);
+            return content;
         } catch (JacksonException e) {
             throw new IllegalArgumentException(
                     file + " is not a Reachline connection file: " + ClusterFileErrors.describe(e));

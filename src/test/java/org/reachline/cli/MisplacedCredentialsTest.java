@@ -20,15 +20,18 @@ import org.reachline.check.Result;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
+import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.ReservedPorts;
 
 /** Credentials are given where a path or a name belongs. */
 @Timeout(300)
 class MisplacedCredentialsTest {
     private final ClusterFile cluster = ClusterFile.create(List.of(new Peer("a", "127.0.0.1", 1, "")));
-    private final String secret = cluster.credentials().secret();
+
+    /** As releases up to 0.6.0 made it, which is harder to recognise. */
+    private final String secret = cluster.credentials().secret().replace(Credentials.SECRET_PREFIX, "");
+
     private final String key = cluster.credentials().privateKey();
     private final String token = Token.generate("ada", cluster.credentials()).text();
     private String text = "";
@@ -39,7 +42,9 @@ class MisplacedCredentialsTest {
     @BeforeEach
     void write() throws IOException {
         cluster.write(folder.resolve("cluster.json"));
-        text = Files.readString(folder.resolve("cluster.json"));
+        text = Files.readString(folder.resolve("cluster.json"))
+                .replace(cluster.credentials().secret(), secret);
+        Files.writeString(folder.resolve("cluster.json"), text);
     }
 
     @Test
@@ -140,14 +145,73 @@ class MisplacedCredentialsTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "without the connection file, it is like any mistyped path",
-            failsWith = "what a local check prints")
     void evenByACommandThatDoesNotKnowIt() {
         CommandRun run = CommandRun.of("check", "--data", folder.resolve("data"), "correct horse battery staple")
                 .expect(2);
 
         assertThat(run.out() + run.err()).as("what a local check prints").doesNotContain("horse");
+    }
+
+    @Test
+    void aLongArgumentThatIsOfNoUseIsNotRepeated() throws IOException {
+        String chosen = "Tr0ub4dor&3/horse//";
+        String data = "--data=" + folder.resolve("data");
+        Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
+        for (CommandRun run : List.of(
+                CommandRun.of(chosen),
+                CommandRun.of("status", chosen),
+                CommandRun.of("check", model, "--threads", chosen),
+                CommandRun.of("check", model, "--time-limit=" + chosen),
+                CommandRun.of("check", data, "--json", folder + "/" + chosen),
+                CommandRun.of("check", data, model, "--against", chosen),
+                CommandRun.of("query", data, chosen, "true"),
+                CommandRun.of("export", data, chosen, "-o", folder.resolve("graph.aut")),
+                CommandRun.of("replay", model, chosen))) {
+            assertThat(refusal(run) + run.out()).contains("[hidden]").doesNotContain("Tr0ub4dor", "horse");
+        }
+    }
+
+    @Test
+    void evenAShortSecretIsHiddenFromACommandThatKnowsIt() throws IOException {
+        Path file = Files.writeString(folder.resolve("chosen.json"), text.replace(secret, "hunter2"));
+        Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
+        for (CommandRun run : List.of(
+                CommandRun.of("status", "--cluster", file, "hunter2"),
+                CommandRun.of("submit", "--cluster", file, model, "--method", "hunter2"),
+                CommandRun.of("check", "--cluster", file, "hunter2"))) {
+            assertThat(refusal(run) + run.out()).doesNotContain("hunter2");
+        }
+    }
+
+    @Test
+    void aGeneratedSecretIsRefusedEvenWhereAnyWordWouldDo() throws IOException {
+        Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
+        Path named = folder.resolve(cluster.credentials().secret() + ".aut");
+
+        assertThat(refusal(CommandRun.of("export", "--data", folder.resolve("data"), model, "-o", named)))
+                .contains("an argument holds");
+    }
+
+    @Test
+    void aFileThatHoldsOnlyASecretIsNotQuoted() throws IOException {
+        String data = "--data=" + folder.resolve("data");
+        Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
+        Path importing = Files.writeString(folder.resolve("i.tnces"), "import \"held\"");
+        for (String content :
+                List.of("a" + secret, "1" + secret, token, key, "horsebattery staple", "\"horsebattery\"")) {
+            Path held = Files.writeString(folder.resolve("held"), content + "\n");
+            for (CommandRun run : List.of(
+                    CommandRun.of("check", data, held),
+                    CommandRun.of("check", data, "--json", importing),
+                    CommandRun.of("check", data, model, "--against", held),
+                    CommandRun.of("query", data, held, "true"),
+                    CommandRun.of("replay", model, held),
+                    CommandRun.of("status", "--cluster", held),
+                    CommandRun.of(
+                            "bench", "model", model, "--answers", held, "--threads=1", "--memory=300m", "--no-peer"))) {
+                assertThat(run.out() + run.err()).doesNotContain(content.substring(1, 11));
+            }
+        }
     }
 
     @Test
@@ -157,14 +221,21 @@ class MisplacedCredentialsTest {
         try {
             CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
             String own = ClusterFile.read(file).credentials().secret();
-            for (String given : List.of(own, "./" + own, secret, key, token)) {
+            for (String given : List.of(
+                    secret,
+                    own,
+                    "./" + own,
+                    own.replace(Credentials.SECRET_PREFIX, ""),
+                    "correct horse battery",
+                    key,
+                    token)) {
                 for (CommandRun run : List.of(
                         CommandRun.of("result", given, "--cluster", file, "--junit", junit),
                         CommandRun.of("result", given, "--cluster", file, "--json"),
                         CommandRun.of("result", given, "--cluster", file, "--wait"),
                         CommandRun.of("result", given, "--cluster", file, "--other-ending", 1),
                         CommandRun.of("cancel", given, "--cluster", file))) {
-                    assertThat(refusal(run) + run.out()).doesNotContain(own, "****");
+                    assertThat(refusal(run) + run.out()).doesNotContain(own.substring(20), "horse", "****");
                 }
                 assertThat(Files.readString(junit)).doesNotContain(own, secret, key, token);
             }
@@ -189,6 +260,10 @@ class MisplacedCredentialsTest {
     void aMissingFileIsStillNamed() {
         for (Path path : List.of(folder.resolve("missing.json"), folder.resolve("missing/cluster.json"))) {
             assertThat(refusal(CommandRun.of("status", "--cluster", path))).contains(path + ": no such file");
+        }
+        for (Path path : List.of(folder.resolve("night"), folder.resolve("a long and missing name.tnces"))) {
+            assertThat(refusal(CommandRun.of("check", "--data", folder.resolve("data"), path)))
+                    .contains(path.toString());
         }
     }
 

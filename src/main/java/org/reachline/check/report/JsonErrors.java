@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class JsonErrors {
     private JsonErrors() {}
 
-    static String describe(IOException failure) {
+    public static String describe(IOException failure) {
         String field = failure instanceof JsonMappingException mapping ? path(mapping) : "";
         String subject = field.isEmpty() ? "the JSON" : field;
         Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
@@ -47,8 +47,8 @@ public final class JsonErrors {
 
     private static String syntax(StreamReadException failure) {
         JsonLocation at = failure.getLocation();
-        // What follows these marks is advice on the parser's settings.
-        String cause = failure.getOriginalMessage().split(":| \\(", 2)[0];
+        // What follows these marks is advice on the parser's settings. A quoted word may be a secret in the wrong file.
+        String cause = failure.getOriginalMessage().split(":| \\(", 2)[0].replaceFirst("(?s)(?<=token) '.*", "");
         return "malformed JSON at line %s, column %s: %s".formatted(at.getLineNr(), at.getColumnNr(), cause);
     }
 

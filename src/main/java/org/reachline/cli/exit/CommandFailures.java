@@ -1,5 +1,6 @@
 package org.reachline.cli.exit;
 
+import com.fasterxml.jackson.core.JacksonException;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -7,9 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.comparison.RevisionComparer;
+import org.reachline.check.report.JsonErrors;
 import org.reachline.check.report.Printable;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.ForbiddenException;
@@ -28,16 +31,28 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class CommandFailures {
     private CommandFailures() {}
 
-    public static int reportUsage(ParameterException failure, PrintWriter err) {
-        say(err, String.valueOf(failure.getMessage()));
+    public static int reportUsage(ParameterException failure, List<String> arguments, PrintWriter err) {
+        MisplacedSecrets secrets = new MisplacedSecrets(arguments);
+        say(err, secrets.unusedHiddenIn(secrets.knownHiddenIn(String.valueOf(failure.getMessage()))));
         UnmatchedArgumentException.printSuggestions(failure, err);
         err.println("Try '" + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
         return ExitCode.BAD_INPUT;
     }
 
     public static int report(Throwable thrown, PrintWriter err) {
+        return report(thrown, List.of(), err);
+    }
+
+    /** The failure may quote the command's {@code arguments}. */
+    public static int report(Throwable thrown, List<String> arguments, PrintWriter err) {
         Throwable failure = unwrap(thrown);
-        say(err, cause(failure, () -> err.print(CredentialForms.hiddenIn(Throwables.getStackTraceAsString(failure)))));
+        MisplacedSecrets secrets = new MisplacedSecrets(arguments);
+        String cause = secrets.knownHiddenIn(
+                cause(failure, () -> err.print(CredentialForms.hiddenIn(Throwables.getStackTraceAsString(failure)))));
+        boolean namesNothing = failure instanceof NoSuchFileException
+                || failure instanceof UnknownJobException
+                || ModelException.unreadableFileIn(cause).isPresent();
+        say(err, namesNothing ? secrets.unusedHiddenIn(cause) : cause);
         return switch (failure) {
             case IllegalArgumentException _,
                     ModelException _,
@@ -84,6 +99,7 @@ public final class CommandFailures {
             case NoSuchFileException e -> e.getFile() + ": no such file or folder";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+            case JacksonException e -> JsonErrors.describe(e);
             case OutOfMemoryError e -> "out of memory: " + e.getMessage();
             case IllegalArgumentException _,
                     ModelException _,

@@ -18,7 +18,6 @@ import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
-import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -89,7 +88,7 @@ public final class ClusterClient implements AutoCloseable {
 
     /** Hides what has a credential's form in a text, and this client's secret even if it was chosen by hand. */
     public String masked(String text) {
-        return filter.masked(CredentialForms.hiddenIn(text));
+        return filter.hiddenInName(text);
     }
 
     /**

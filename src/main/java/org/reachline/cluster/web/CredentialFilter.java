@@ -40,9 +40,11 @@ final class CredentialFilter {
     /** Credentials are small, and so is the result of a job that took them for a model. No more than this is unpacked to look for them. */
     private static final int MOST_UNPACKED_BYTES = 64 << 10;
 
+    private final String secret;
     private final List<String> own;
 
     CredentialFilter(Credentials credentials) {
+        secret = credentials.secret();
         own = Stream.of(credentials.secret(), credentials.privateKey())
                 .filter(text -> text.length() >= SHORTEST_SOUGHT)
                 .toList();
@@ -98,14 +100,19 @@ final class CredentialFilter {
                         .matcher(text)
                         .replaceAll(token -> "*".repeat(token.group().length()))
                 : text;
-        for (String secret : own) {
-            for (int end = secret.length();
-                    end >= SHORTEST_SOUGHT && masked.contains(secret.substring(0, SHORTEST_SOUGHT));
+        for (String known : own) {
+            for (int end = known.length();
+                    end >= SHORTEST_SOUGHT && masked.contains(known.substring(0, SHORTEST_SOUGHT));
                     end--) {
-                masked = masked.replace(secret.substring(0, end), "*".repeat(end));
+                masked = masked.replace(known.substring(0, end), "*".repeat(end));
             }
         }
         return masked;
+    }
+
+    /** For a name that stands for nothing, or its error. There even a short secret is no model's word. */
+    String hiddenInName(String text) {
+        return masked(CredentialForms.hiddenIn(text.replace(secret, CredentialForms.HIDDEN)));
     }
 
     private Questions masked(Questions asked) {

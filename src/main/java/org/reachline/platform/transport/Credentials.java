@@ -18,6 +18,9 @@ import javax.net.ssl.SSLContext;
  * @param privateKey that certificate's key, as Base64 of its PKCS #8 form. It is empty for a client.
  */
 public record Credentials(String secret, String certificate, String privateKey) {
+    /** Starts each generated secret, so that it can be told from a digest wherever it turns up. */
+    public static final String SECRET_PREFIX = "secret.";
+
     private static final int SECRET_BYTES = 32;
 
     public Credentials {
@@ -32,7 +35,7 @@ public record Credentials(String secret, String certificate, String privateKey) 
     public static Credentials generate() {
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
-        return SelfSignedCertificate.issue(HexFormat.of().formatHex(secret));
+        return SelfSignedCertificate.issue(SECRET_PREFIX + HexFormat.of().formatHex(secret));
     }
 
     /** Returns credentials with which a client knows this cluster, and can neither join it nor pose as it. */

@@ -31,6 +31,7 @@ public final class FileParser {
 
     public static List<Declaration> parse(String file, byte[] bytes) {
         FileParser parser = new FileParser(new Tokens(file, bytes));
+        parser.tokens.requireStart(KEYWORDS);
         List<Declaration> declarations = new ArrayList<>();
         while (!parser.tokens.at(SourceToken.Kind.END)) {
             declarations.add(parser.declaration());

@@ -81,6 +81,17 @@ final class Tokens {
         throw new ModelException(location(), "expected " + choices + " but found " + current.describe() + hint);
     }
 
+    /** Refuses a file whose first word is not even near one of these. It does not quote that word, which may be a secret. */
+    void requireStart(List<String> words) {
+        boolean isWord = at(SourceToken.Kind.NAME) || at(SourceToken.Kind.NUMBER) || at(SourceToken.Kind.STRING);
+        if (isWord
+                && words.stream().noneMatch(this::at)
+                && Spelling.suggestion(current.text(), words).isEmpty()) {
+            throw new ModelException(
+                    location(), "expected one of '" + String.join("', '", words) + "' but found another word");
+        }
+    }
+
     ModelException unexpected(String wanted) {
         return unexpected(wanted, "");
     }

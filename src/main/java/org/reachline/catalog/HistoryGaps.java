@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -25,7 +24,6 @@ public final class HistoryGaps {
     public static final String PREFIX = "catalog/gap/";
 
     private static final String WITNESSED = PREFIX + "witnessed-";
-    private static final String MERGED = PREFIX + "merged-";
 
     private HistoryGaps() {}
 
@@ -46,21 +44,6 @@ public final class HistoryGaps {
     public static Optional<Instant> olderDisk(Catalog.Lead lead) {
         return Optional.ofNullable(lead.scan(WITNESSED).lastEntry())
                 .map(gap -> Instant.ofEpochMilli(Longs.fromByteArray(gap.getValue())));
-    }
-
-    /** Returns the note that takes over the last of a leftover copy's gaps, unless the catalog has that or a later one. */
-    public static Map<String, byte[]> notesOfMerge(Catalog.Lead lead, Set<String> gaps) {
-        long last = lastSerial(gaps);
-        return last > lastSerial(of(lead)) ? Map.of(MERGED + last, new byte[1]) : Map.of();
-    }
-
-    private static long lastSerial(Set<String> gaps) {
-        return gaps.stream()
-                .mapToLong(gap -> gap.startsWith(WITNESSED) || gap.startsWith(MERGED)
-                        ? Long.parseLong(gap.substring(gap.indexOf('-') + 1))
-                        : UUID.fromString(gap.substring(PREFIX.length())).getLeastSignificantBits())
-                .max()
-                .orElse(-1);
     }
 
     /**

@@ -6,11 +6,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cli.option.DurationConverter;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.cluster.web.IssuedToken;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -34,7 +39,14 @@ final class TokenCommand {
                             required = true,
                             paramLabel = "FILE",
                             description = "The new connection file.")
-                    Path file)
+                    Path file,
+            @Option(
+                            names = "--expires-in",
+                            paramLabel = "TIME",
+                            converter = DurationConverter.OfDays.class,
+                            description = "How long the token works, such as 12h or 365d. Default: 90d.")
+                    @Nullable
+                    Duration lifetime)
             throws IOException {
         ClusterFile cluster = operatorsFile(connection);
         if (Files.exists(file)) {
@@ -46,16 +58,19 @@ final class TokenCommand {
                     holdsToken(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
         }
         try (ClusterClient client = new ClusterClient(cluster)) {
-            ClusterFile forClient = cluster.forClient(client.createToken(name));
+            IssuedToken issued = client.createToken(name, Objects.requireNonNullElse(lifetime, Token.DEFAULT_LIFETIME));
             // Access that was given to a group stays, but no token is meant for everyone.
             if (Files.exists(file)
                     && !Collections.disjoint(
                             Files.getPosixFilePermissions(file), PosixFilePermissions.fromString("------rw-"))) {
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
-            forClient.write(file);
+            cluster.forClient(issued.token()).write(file);
+            spec.commandLine()
+                    .getOut()
+                    .println("Wrote " + file + ". Give it to " + name + " alone. It expires at " + issued.expires()
+                            + ".");
         }
-        spec.commandLine().getOut().println("Wrote " + file + ". Give it to " + name + " alone.");
     }
 
     @Command(name = "revoke", description = "End all tokens of NAME. Jobs that are under way go on.")

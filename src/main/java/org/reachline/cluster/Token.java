@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -18,6 +19,10 @@ import org.reachline.platform.transport.Credentials;
  * command knows as whom it submits. The cluster goes only by what it has stored under the token's digest.
  */
 public record Token(String owner, String text) {
+    /** Bounds for how long an old disk can bring a revoked token back, unless the operator gives another lifetime. */
+    public static final Duration DEFAULT_LIFETIME = Duration.ofDays(90);
+
+    private static final Duration LONGEST_LIFETIME = Duration.ofDays(3_650);
     private static final Pattern FORM = Pattern.compile("token\\.([\\w-]++)\\.\\p{XDigit}{64}");
     private static final int RANDOM_BYTES = 20;
     private static final int SEAL_DIGITS = 24;
@@ -50,6 +55,13 @@ public record Token(String owner, String text) {
         return form.matches() && BaseEncoding.base64Url().canDecode(form.group(1))
                 ? Optional.of(new Token(new String(BaseEncoding.base64Url().decode(form.group(1)), UTF_8), text))
                 : Optional.empty();
+    }
+
+    public static void requireLifetime(Duration lifetime) {
+        checkArgument(
+                lifetime.toSeconds() >= 1 && lifetime.compareTo(LONGEST_LIFETIME) <= 0,
+                "a token lasts from 1 second to %s days",
+                LONGEST_LIFETIME.toDays());
     }
 
     public static boolean occursIn(String text) {

@@ -134,7 +134,7 @@ class DamagedLeftoverTest {
         Files.delete(filesOf(copy, Set.of(Part.MARK)).getFirst());
 
         LocalLeftovers leftovers = leftovers();
-        assertThat(leftovers.open(copy).sizes("")).containsKeys("late", Salvage.UNCONFIRMED + "late");
+        assertThat(leftovers.open(copy).sizes("")).containsKeys("late", Salvage.INCOMPLETE);
         leftovers.release(copy, "name");
         assertThat(leftovers.list()).containsExactly(copy);
     }

@@ -2,7 +2,6 @@ package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
@@ -29,7 +28,6 @@ import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReservedPorts;
 
@@ -69,15 +67,13 @@ class OtherReleaseTest {
         }
     }
 
-    @Test
-    @KnownIssue(
-            because = "whatever refuses the greeting is taken for another release",
-            failsWith = "beside a web server")
-    void norIsAnotherProgramAtALostMembersAddress() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"HTTP/1.0 400 Bad Request\r\n\r\n", "-ERR\r\n"})
+    void anotherProgramAtALostMembersAddressDoesNotHoldUpARecovery(String reply) throws Exception {
         try (ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-            assertThatCode(() -> recoverBeside(server, false, "HTTP/1.0 400 Bad Request\r\n\r\n"))
-                    .as("a recovery beside a web server")
-                    .doesNotThrowAnyException();
+            assertThat(recoverBeside(server, false, reply).members())
+                    .extracting(Peer::name)
+                    .containsExactly("a");
         }
     }
 

@@ -9,13 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A restore cuts a history off. A disk of that history gives its contents to the one that follows, and never its log. */
 class RestoredCatalogTest {
@@ -140,7 +138,6 @@ class RestoredCatalogTest {
     }
 
     @Test
-    @KnownIssue(because = "only a second log shows that two copies are mixed", failsWith = "the refusal to start")
     void noMemberStartsOnANewCatalogThatWasCopiedOverAUsedOne() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "kept");
@@ -153,32 +150,6 @@ class RestoredCatalogTest {
                     .as("the refusal to start")
                     .isNotNull()
                     .hasMessageContaining("files of two copies");
-        }
-    }
-
-    @Test
-    @KnownIssue(
-            because = "only clocks could show that the restore came first",
-            failsWith = "the notes that end all tokens")
-    void aRestoreBeforeAnEmptyStartEndsNoToken() throws Exception {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            backUp(group);
-            group.stop("a");
-            group.wipe("a");
-            group.restore("a");
-            group.start("a");
-            Set<String> restore = Set.copyOf(
-                    HistoryGaps.of(TestGroup.await(() -> group.member("a").lead())));
-            assertThat(restore).isNotEmpty();
-            group.stop("a");
-            group.wipe("a");
-            group.start("a");
-            group.admin().recover(List.of(), true);
-
-            assertThat(HistoryGaps.notesOfMerge(
-                            TestGroup.await(() -> group.member("a").lead()), restore))
-                    .as("the notes that end all tokens")
-                    .isEmpty();
         }
     }
 

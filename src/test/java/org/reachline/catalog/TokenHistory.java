@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -175,7 +176,8 @@ final class TokenHistory implements AutoCloseable {
 
     private void create(String owner) {
         String token = owner + tokensByOwner.size();
-        var _ = ask(tokens -> tokens.add(owner, token).thenApply(_ -> true));
+        var _ = ask(tokens ->
+                tokens.add(owner, token, Instant.ofEpochMilli(Long.MAX_VALUE)).thenApply(_ -> true));
         tokensByOwner.put(owner, token);
         promised.add(token);
     }

@@ -276,6 +276,26 @@ class TokensTest {
         return text.toString();
     }
 
+    @Test
+    void aTokenEndsByItselfOnceItsLifetimeIsOver() throws Exception {
+        CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
+        assertThat(run("token", "create", "bob", "-o", "./bob.json", OPERATOR)
+                        .expect(0)
+                        .out())
+                .contains("It expires at");
+        run("token", "create", "ada", "-o", "./ada.json", "--expires-in=1s", OPERATOR)
+                .expect(0);
+
+        Thread.sleep(1_100);
+
+        assertThat(run("status", ADA).expect(3).err()).contains("expired");
+        run("status", BOB).expect(0);
+        assertThat(run("token", "create", "cy", "-o", "./cy.json", "--expires-in=9999d", OPERATOR)
+                        .expect(2)
+                        .err())
+                .contains("3650 days");
+    }
+
     private String submitEndless(String connection) throws Exception {
         return run("submit", "./endless.tnces", "--method=explore", connection)
                 .expect(0)

@@ -5,10 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -53,14 +50,13 @@ public final class Changes {
         }
     }
 
-    /** Returns the keys that some changes touch, unless the bytes are not whole changes. */
-    public static Optional<List<String>> keysIn(byte[] changes) {
-        List<String> keys = new ArrayList<>();
+    /** Tells whether some bytes are a sequence of whole changes. */
+    public static boolean areWhole(byte[] changes) {
         try {
-            read(new DataInputStream(new ByteArrayInputStream(changes)), (key, _) -> keys.add(key));
-            return Optional.of(keys);
+            read(new DataInputStream(new ByteArrayInputStream(changes)), (_, _) -> {});
+            return true;
         } catch (IOException malformed) {
-            return Optional.empty();
+            return false;
         }
     }
 

@@ -1,7 +1,6 @@
 package org.reachline.catalog.raft;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +24,6 @@ import org.reachline.catalog.protocol.Position;
  * @param whole whether nothing shows that the copy has held more
  */
 public record Salvage(Table table, boolean whole) {
-    /** With this before it, a key is in the table if the copy does not show that its last change was committed. */
-    public static final String UNCONFIRMED = "catalog/unconfirmed/";
 
     /** Is in the table unless the copy is whole. */
     public static final String INCOMPLETE = "catalog/incomplete";
@@ -46,7 +43,7 @@ public record Salvage(Table table, boolean whole) {
 
     private static Salvage withRestOfLog(Copy copy, Table table, Position applied, boolean wholeSoFar)
             throws IOException {
-        long committed = copy.readWatermark().position().index();
+
         boolean whole = wholeSoFar;
         List<LogPart> parts = new ArrayList<>();
         Position previous = Position.NONE;
@@ -60,7 +57,9 @@ public record Salvage(Table table, boolean whole) {
                 whole &= !behindDamage;
                 LogPart.inEffect(entry).ifPresent(parts::add);
                 if (!parts.isEmpty() && parts.getLast().last()) {
-                    take(parts, behindDamage, entry.getIndex() > committed, table);
+                    if (behindDamage) {
+                        take(parts, table);
+                    }
                     parts.clear();
                 }
             }
@@ -72,20 +71,11 @@ public record Salvage(Table table, boolean whole) {
     }
 
     /** Leaves out the rest of a write whose first parts are lost. */
-    private static void take(List<LogPart> parts, boolean isNew, boolean unconfirmed, Table table) throws IOException {
-        if (!isNew && !unconfirmed) {
-            return;
-        }
+    private static void take(List<LogPart> parts, Table table) throws IOException {
         byte[] changes =
                 ByteString.copyFrom(Lists.transform(parts, LogPart::changes)).toByteArray();
-        List<String> keys = Changes.keysIn(changes).orElse(List.of());
-        if (isNew && !keys.isEmpty()) {
+        if (Changes.areWhole(changes)) {
             table.apply(changes, parts.getLast().madeAtMillis());
-        }
-        if (unconfirmed) {
-            table.apply(
-                    Changes.encode(Maps.toMap(Lists.transform(keys, UNCONFIRMED::concat), _ -> new byte[0]), Set.of()),
-                    table.changedAtMillis());
         }
     }
 }

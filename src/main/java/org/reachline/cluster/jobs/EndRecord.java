@@ -1,6 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import java.util.Comparator;
 import org.reachline.check.JudgingRules;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.JobOutline;
@@ -22,11 +21,6 @@ public record EndRecord(
 
     private static final JudgingRules OF_THAT_VERSION = new JudgingRules(2, 2, 2);
     private static final JudgingRules OF_EARLIER_VERSIONS = new JudgingRules(1, 1, 1);
-
-    /** Of several answers, the greatest is shown. That is the first by today's rules, since an earlier release's pass counts as undecided. */
-    static final Comparator<EndRecord> PREFERENCE = Comparator.comparing(
-                    (EndRecord end) -> end.rules().equals(JudgingRules.CURRENT))
-            .thenComparing(EndRecord::endedMillis, Comparator.reverseOrder());
 
     /** The part that stays on the leader's heap. */
     public record Brief(Status status, long endedUptimeMillis, int bytes) {

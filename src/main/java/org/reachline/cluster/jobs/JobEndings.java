@@ -2,7 +2,6 @@ package org.reachline.cluster.jobs;
 
 import com.google.common.collect.Lists;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +12,6 @@ import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
-import org.reachline.check.Status;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
@@ -71,8 +69,8 @@ public final class JobEndings {
         return end;
     }
 
-    /** Adds a job's ending to a write, and returns the one that it {@linkplain #settle shows}. */
-    EndRecord.Brief add(String id, JobEnding ending, long dateMillis, Map<String, byte[]> puts, Set<String> deletes) {
+    /** Adds a job's ending to a write. */
+    EndRecord.Brief add(String id, JobEnding ending, long dateMillis, Map<String, byte[]> puts) {
         EndRecord end = new EndRecord(
                 ending.status(),
                 dateMillis,
@@ -80,21 +78,19 @@ public final class JobEndings {
                 ending.verdicts(),
                 ending.size(),
                 JudgingRules.CURRENT);
-        if (others.areKeptFor(id)) {
-            // The one that is shown may have the time of another catalog.
-            puts.put(JobKeys.PLACED_END + id, Records.write(end.endedUptimeMillis()));
-        }
-        return settle(id, Records.write(end), Records.write(ending.result()), puts, deletes)
-                .endedAt(end.endedUptimeMillis());
+        puts.put(JobKeys.END + id, Records.write(end));
+        puts.put(JobKeys.RESULT + id, Records.write(ending.result()));
+        return end.brief();
     }
 
     /** Adds a leftover's ending to a write, as the job's own. */
-    EndRecord.Brief adopt(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts, Set<String> deletes) {
-        others.remove(id, ending.end(), deletes);
+    EndRecord.Brief adopt(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts) {
         // The endings that the job has here already may be younger.
         long endedUptimeMillis = uptime.nowMillis() - (others.areKeptFor(id) ? 0 : ending.ageMillis());
         puts.put(JobKeys.PLACED_END + id, Records.write(endedUptimeMillis));
-        return settle(id, ending.end(), ending.result(), puts, deletes).endedAt(endedUptimeMillis);
+        puts.put(JobKeys.END + id, ending.end());
+        puts.put(JobKeys.RESULT + id, ending.result());
+        return ending.brief().endedAt(endedUptimeMillis);
     }
 
     /** Adds a leftover's ending to a write beside the job's own, unless the job has it already. */
@@ -105,38 +101,8 @@ public final class JobEndings {
         }
     }
 
-    /** Adds to a write that a job gives up its ending, which stays as one of its others. */
-    void demote(JobRecord job, Map<String, byte[]> puts, Set<String> deletes) {
-        String id = job.id();
-        others.add(id, Records.get(lead, JobKeys.END + id), Records.get(lead, JobKeys.RESULT + id), puts);
-        forgetOwn(job, deletes);
-    }
-
     void forget(JobRecord job, Set<String> deletes) {
         others.forget(job.id(), deletes);
-        forgetOwn(job, deletes);
-    }
-
-    /** An ending that is no {@linkplain Status#isAnswer answer} changes places with one that is, and that was merged while the job was open. */
-    private EndRecord.Brief settle(
-            String id, byte[] end, byte[] result, Map<String, byte[]> puts, Set<String> deletes) {
-        EndRecord.Brief brief = EndRecord.read(end).brief();
-        Optional<OtherEndings.Stored> answer = others.of(id).stream()
-                .filter(other ->
-                        !brief.status().isAnswer() && other.end().status().isAnswer())
-                .max(Comparator.comparing(OtherEndings.Stored::end, EndRecord.PREFERENCE));
-        if (answer.isPresent()) {
-            OtherEndings.Stored other = answer.get();
-            others.remove(id, other.record(), deletes);
-            others.add(id, end, result, puts);
-            return settle(id, other.record(), Records.get(lead, other.resultKey()), puts, deletes);
-        }
-        puts.put(JobKeys.END + id, end);
-        puts.put(JobKeys.RESULT + id, result);
-        return brief;
-    }
-
-    private void forgetOwn(JobRecord job, Set<String> deletes) {
         outdated.forget(job);
         Stream.of(JobKeys.END, JobKeys.PLACED_END, JobKeys.RESULT).forEach(prefix -> deletes.add(prefix + job.id()));
     }

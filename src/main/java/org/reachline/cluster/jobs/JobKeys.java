@@ -24,7 +24,7 @@ final class JobKeys {
 
     static final String OTHER_RESULT = "other-result/";
 
-    /** One of the {@link MergedSubmissions}. A slash and its date follow the id. */
+    /** Only release 0.6.0 wrote these. They are deleted with their job, and never read. A slash and a date follow the id. */
     static final String MERGED_SUBMISSION = "merged-submission/";
 
     private JobKeys() {}

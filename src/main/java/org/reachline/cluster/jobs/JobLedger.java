@@ -54,12 +54,12 @@ public final class JobLedger {
     private final Map<String, LedgerEntry> entries = new HashMap<>();
     private final JobOrder order = new JobOrder();
 
-    /** A key has several jobs only if it was used in two copies of the catalog that have since been merged. */
+    /** A key has several jobs only if one was imported from another catalog. */
     private final Multimap<OwnersKey, LedgerEntry> byKey = ArrayListMultimap.create(0, 1);
 
     private final Expiries ended = new Expiries();
     private final JobEndings endings;
-    private final MergedSubmissions submissions;
+
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
     private long nextSequence;
@@ -71,7 +71,7 @@ public final class JobLedger {
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
-        submissions = new MergedSubmissions(lead);
+
         Set<String> merged = lead.sizes(PLACED_JOB).keySet();
         lead.sizes(JOB).keySet().stream()
                 .map(key -> inherit(Records.get(lead, key)))
@@ -123,57 +123,41 @@ public final class JobLedger {
     }
 
     /**
-     * Takes a job of a leftover copy, or the endings that it adds to a job here, in one write and past all limits. An
-     * open job takes only an ending of the same submission. Throws {@link MissingPartsException}, or {@link
-     * ConflictException} if its id is another check's, and then changes nothing.
+     * Inserts what a leftover copy adds to a job, in one write and past all limits. It replaces and deletes nothing, so it never changes a
+     * final result, and never reopens or cancels a job. An open job takes only the answer to its own submission. Every other ending is
+     * kept among its {@link OtherEndings}.
+     *
+     * <p>Throws {@link MissingPartsException}, or {@link ConflictException} if the id is another check's, and then changes nothing.
      *
      * @return false if it must be called again once the writes so far are durable
      */
-    boolean adopt(LeftoverJob offered) {
-        String id = offered.stored().job().id();
-        LedgerEntry known = entries.containsKey(id) ? requireSameCheck(offered) : null;
-        if (known != null && known.isEnding()) {
+    boolean adopt(LeftoverJob found) {
+        String id = found.stored().job().id();
+        boolean isNew = !entries.containsKey(id);
+        if (!isNew && requireSameCheck(found).isEnding()) {
             return false;
         }
-        boolean hasEndedHere = known != null && known.ended().isDone() && !isNewSubmission(offered, known);
-        LeftoverJob found = hasEndedHere ? offered.settled() : offered;
         Map<String, byte[]> puts = new HashMap<>();
-        Set<String> deletes = new HashSet<>();
-        LedgerEntry entry = known == null || givesWay(known, found) ? enter(found, puts) : known;
-        if (known != null && !known.equals(entry)) {
-            endings.demote(known.job(), puts, deletes);
-            remove(known, deletes);
-        }
+        LedgerEntry entry = isNew ? enter(found, puts) : requireNonNull(entries.get(id));
         Optional<EndRecord.Brief> taken = found.ending()
-                .filter(_ -> found.isSameSubmissionAs(entry.job()) && entry.claimEnding())
-                .map(ending -> endings.adopt(id, ending, puts, deletes));
+                .filter(_ -> (isNew || found.answers(entry.job())) && entry.claimEnding())
+                .map(ending -> endings.adopt(id, ending, puts));
         for (LeftoverJob.Ending other : taken.isPresent() ? found.otherEndings() : found.allEndings()) {
             endings.adoptAsOther(id, other, puts);
         }
-        if (entry.ended().isDone()
-                && (!puts.isEmpty() || (offered.ending().isEmpty() && offered.isLaterSubmissionThan(entry.job())))) {
-            keepAsLongAs(entry, offered, puts);
-        }
-        // A job that ends before this write is durable cannot show a result that comes with it.
-        boolean mayMissResult = known != null && !entry.ended().isDone() && taken.isEmpty() && !puts.isEmpty();
-        if (known != null && found.confirmed() && isNewSubmission(found, known)) {
-            submissions.join(known.job(), found.stored().job(), puts);
-        }
-        // An ending here is not that of the submissions which are still open there.
-        if ((known == null || found.confirmed())
-                && (found.ending().isPresent() || !entry.ended().isDone())) {
-            submissions.add(found.submissionKeys(), puts);
+        if (entry.ended().isDone() && (!puts.isEmpty() || found.isOpenAndNot(entry.job()))) {
+            keepAsLongAs(entry, found, puts);
         }
         if (!puts.isEmpty()) {
-            write(puts, deletes, () -> {
-                boolean isNew = entry.accepted().complete(null);
+            write(puts, Set.of(), () -> {
+                entry.accepted().complete(null);
                 taken.ifPresent(end -> close(entry, end));
                 if (isNew) {
                     onAdoption.accept(entry);
                 }
             });
         }
-        return !mayMissResult;
+        return true;
     }
 
     /** Sets who is told of each job of a leftover copy that has become durable here. */
@@ -195,9 +179,8 @@ public final class JobLedger {
     public void end(LedgerEntry entry, JobEnding ending) {
         if (entry.claimEnding()) {
             Map<String, byte[]> puts = new HashMap<>();
-            Set<String> deletes = new HashSet<>();
-            EndRecord.Brief end = endings.add(entry.job().id(), ending, environment.wallMillis(), puts, deletes);
-            write(puts, deletes, () -> close(entry, end));
+            EndRecord.Brief end = endings.add(entry.job().id(), ending, environment.wallMillis(), puts);
+            write(puts, Set.of(), () -> close(entry, end));
         }
     }
 
@@ -252,21 +235,13 @@ public final class JobLedger {
         for (LedgerEntry entry :
                 ended.keptFromBefore(uptime.nowMillis() - retention.toMillis(), MOST_FORGOTTEN_AT_ONCE)) {
             endings.forget(entry.job(), deletes);
-            submissions.forget(entry.job().id(), deletes);
+            deletes.addAll(lead.sizes(JobKeys.MERGED_SUBMISSION + entry.job().id() + "/")
+                    .keySet());
             remove(entry, deletes);
         }
         if (!deletes.isEmpty()) {
             write(Map.of(), deletes, () -> {});
         }
-    }
-
-    private boolean givesWay(LedgerEntry entry, LeftoverJob found) {
-        return entry.ended().isDone() && found.supersedes(entry.ended().join().status(), isNewSubmission(found, entry));
-    }
-
-    private boolean isNewSubmission(LeftoverJob found, LedgerEntry entry) {
-        return !found.isSameSubmissionAs(entry.job())
-                && !submissions.contains(found.stored().job());
     }
 
     private void keepAsLongAs(LedgerEntry entry, LeftoverJob found, Map<String, byte[]> puts) {

@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes from a leftover copy the jobs and endings that the catalog lacks, its tokens and revocations, and its retention if that is longer.
+ * Takes from a leftover copy the jobs and endings that the catalog lacks, its revocations, and its retention if that is longer.
  *
  * <p>It reads and compares on the caller's thread, and passes each change to the ledgers' thread. It takes no
  * checkpoints, notes or lists of nodes: those belong to the attempts of another history.
@@ -114,7 +114,7 @@ public final class LeftoverImporter implements LeftoverMerger {
     /** A result is written with its end record, which has its size and the time to the millisecond, and so stands for it. */
     private Set<String> differingJobs(PagedTable leftover) throws IOException {
         Set<String> jobs = new HashSet<>();
-        for (String prefix : List.of(JobKeys.JOB, JobKeys.END, JobKeys.OTHER_END, JobKeys.MERGED_SUBMISSION)) {
+        for (String prefix : List.of(JobKeys.JOB, JobKeys.END, JobKeys.OTHER_END)) {
             leftover.differing(prefix, lead::get).forEach(key -> jobs.add(JobKeys.jobOf(key)));
         }
         return jobs;

@@ -11,13 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.leftover.PagedTable;
-import org.reachline.catalog.raft.Salvage;
 
 /** Reads the jobs of a leftover copy. Calls block, and throw {@link DamageException} for a job that is not whole. */
 final class LeftoverJobReader {
     private final PagedTable leftover;
     private final Multimap<String, String> otherEndKeys;
-    private final Multimap<String, String> submissionKeys;
 
     /** Was stored a little before the copy's last writes, so an age errs on the young side. */
     private final long uptimeMillis;
@@ -25,8 +23,7 @@ final class LeftoverJobReader {
     LeftoverJobReader(PagedTable leftover) throws IOException {
         this.leftover = leftover;
         otherEndKeys = Multimaps.index(leftover.fingerprints(JobKeys.OTHER_END).keySet(), JobKeys::jobOf);
-        submissionKeys =
-                Multimaps.index(leftover.fingerprints(JobKeys.MERGED_SUBMISSION).keySet(), JobKeys::jobOf);
+
         uptimeMillis = leftover.readIfWhole(UptimeClock.KEY)
                 .map(value -> Records.read(value, Long.class))
                 .orElse(0L);
@@ -46,8 +43,7 @@ final class LeftoverJobReader {
             keys.add(prefix + id);
         }
         otherEndKeys.get(id).forEach(key -> keys.addAll(List.of(key, otherResultKey(key))));
-        List<String> doubts = List.of(Salvage.UNCONFIRMED + JobKeys.JOB + id, Salvage.UNCONFIRMED + JobKeys.END + id);
-        keys.addAll(doubts);
+
         Map<String, byte[]> values = leftover.read(keys);
 
         Optional<LeftoverJob.Ending> own = values.containsKey(JobKeys.END + id)
@@ -59,15 +55,7 @@ final class LeftoverJobReader {
         }
         byte[] record = required(JobKeys.JOB + id, values);
         long ageMillis = ageOf(placed(id, values).submittedUptimeMillis());
-        return new LeftoverJob(
-                record,
-                StoredJob.read(record),
-                ageMillis,
-                Map.of(),
-                own,
-                endings,
-                List.copyOf(submissionKeys.get(id)),
-                doubts.stream().noneMatch(values::containsKey));
+        return new LeftoverJob(record, StoredJob.read(record), ageMillis, Map.of(), own, endings);
     }
 
     /** Returns the stored values of parts, by digest. */

@@ -21,11 +21,7 @@ final class OtherEndings {
     private final Table<String, String, Integer> sizes = TreeBasedTable.create();
 
     /** One that is durable. */
-    record Stored(byte[] record, String resultKey) {
-        EndRecord end() {
-            return EndRecord.read(record);
-        }
-    }
+    record Stored(EndRecord end, String resultKey) {}
 
     OtherEndings(Catalog.Lead lead, CatalogFootprint footprint) {
         this.lead = lead;
@@ -48,7 +44,7 @@ final class OtherEndings {
     List<Stored> of(String job) {
         return sizes.row(job).keySet().stream()
                 .flatMap(digest -> lead.get(keyOf(JobKeys.OTHER_END, job, digest)).stream()
-                        .map(end -> new Stored(end, keyOf(JobKeys.OTHER_RESULT, job, digest))))
+                        .map(end -> new Stored(EndRecord.read(end), keyOf(JobKeys.OTHER_RESULT, job, digest))))
                 .sorted(Comparator.comparingLong(other -> other.end().endedMillis()))
                 .toList();
     }
@@ -57,21 +53,13 @@ final class OtherEndings {
         return sizes.containsRow(job);
     }
 
-    void remove(String job, byte[] end, Set<String> deletes) {
-        delete(job, digestOf(end), deletes);
-    }
-
     void forget(String job, Set<String> deletes) {
-        List.copyOf(sizes.row(job).keySet()).forEach(digest -> delete(job, digest, deletes));
-    }
-
-    private void delete(String job, String digest, Set<String> deletes) {
-        Integer bytes = sizes.remove(job, digest);
-        if (bytes != null) {
+        sizes.row(job).forEach((digest, bytes) -> {
             footprint.addResult(-bytes);
             deletes.add(keyOf(JobKeys.OTHER_END, job, digest));
             deletes.add(keyOf(JobKeys.OTHER_RESULT, job, digest));
-        }
+        });
+        sizes.row(job).clear();
     }
 
     private static String digestOf(byte[] end) {

@@ -8,25 +8,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.raft.Salvage;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The part of the {@link LeftoverImporter} that concerns tokens. */
 record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread) {
-    private static final Logger LOG = LoggerFactory.getLogger(TokenImporter.class);
 
     /** Makes a change on the ledgers' thread, and waits for it. */
     interface LedgersThread {
         void run(Runnable change) throws IOException;
     }
 
-    /** Takes the revocations, gaps included, and never a token. One that cannot be read ends all tokens so far. Returns that, if it happened. */
+    /** Takes the revocations, and never a token. One that cannot be read ends all tokens so far. Returns that, if it happened. */
     Optional<String> takeFrom(PagedTable leftover) throws IOException {
+        if (isOfAnotherCatalog(leftover)) {
+            return Optional.empty();
+        }
         Map<String, byte[]> lacking = new HashMap<>();
         boolean damaged = false;
         for (String key : leftover.fingerprints(TokenLedger.REVOCATION).keySet()) {
@@ -42,16 +41,19 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
                 lacking.put(key, TokenLedger.revocationOfEveryone());
             }
         }
-        Map<String, byte[]> gap = HistoryGaps.notesOfMerge(
-                lead, leftover.fingerprints(HistoryGaps.PREFIX).keySet());
         thread.run(() -> {
-            if (!gap.isEmpty()) {
-                LOG.warn("The copy that is being merged was recovered or restored. All tokens have ended");
-                var _ = lead.write(gap, Set.of());
-            }
             var _ = tokens.addRevocations(lacking);
         });
         return damaged ? Optional.of("its damage may hide a revocation, so all tokens have ended") : Optional.empty();
+    }
+
+    /**
+     * Tells whether this catalog has been recovered or restored apart from a copy. Every token that counts was then made here, and the copy has
+     * never heard of it. A damaged copy may only seem to lack a gap.
+     */
+    private boolean isOfAnotherCatalog(PagedTable leftover) throws IOException {
+        return leftover.fingerprints(Salvage.INCOMPLETE).isEmpty()
+                && !leftover.fingerprints(HistoryGaps.PREFIX).keySet().containsAll(HistoryGaps.of(lead));
     }
 
     /**

@@ -6,6 +6,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.hash.Hashing;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,8 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 /**
  * The tokens in the catalog, during one lead. One thread uses it.
  *
- * <p>A token counts only if it was made after every revocation of its owner. Of a grant and a revocation, the later names the earlier,
- * so clocks decide only between those of two catalogs that were merged.
+ * <p>A token counts only until it expires, and only if its grant names every revocation of its owner as an earlier one. So a revocation that is
+ * imported ends all of its owner's tokens, whatever the clocks said.
  *
  * <p>No copy can show that a revocation never happened. So a grant never comes from a leftover copy, and each of the
  * {@link HistoryGaps} counts as a revocation of everyone.
@@ -38,8 +39,17 @@ public final class TokenLedger {
     /** No token has this name. */
     private static final String EVERYONE = "\n";
 
-    /** Is filed under the token's digest. It names by their keys the owner's revocations that came before it. */
-    record Grant(String owner, long madeMillis, List<String> follows) {}
+    /**
+     * Is filed under the token's digest.
+     *
+     * @param follows the keys of the owner's revocations that came before it
+     * @param expiresMillis a date, since an old disk would take any other measure of time back. Releases up to 0.6.0 stored none.
+     */
+    record Grant(
+            String owner,
+            long madeMillis,
+            List<String> follows,
+            @Nullable Long expiresMillis) {}
 
     /**
      * Is filed under the digest of its request.
@@ -48,6 +58,7 @@ public final class TokenLedger {
      */
     record Revocation(
             String owner, long madeMillis, @Nullable List<String> ends) {
+        /** Keeps the rule under which releases up to 0.6.0 made their grants, so that an upgrade neither ends nor revives one. */
         boolean mayFollow(String key, Grant grant) {
             boolean named = ends == null ? owner.equals(EVERYONE) || owner.equals(grant.owner()) : ends.contains(key);
             return named || grant.madeMillis() <= madeMillis;
@@ -74,18 +85,19 @@ public final class TokenLedger {
     }
 
     /** Nobody has the token until this completes, so it may count at once. */
-    public CompletableFuture<Void> add(String owner, String digest) {
+    public CompletableFuture<Void> add(String owner, String digest, Instant expiry) {
         Grant grant = grants.computeIfAbsent(
                 GRANT + digest,
                 _ -> new Grant(
                         owner,
                         environment.wallMillis(),
-                        revocationsOf(owner).map(Map.Entry::getKey).toList()));
+                        revocationsOf(owner).map(Map.Entry::getKey).toList(),
+                        expiry.toEpochMilli()));
         return lead.write(Map.of(GRANT + digest, Records.write(grant)), Set.of());
     }
 
     /**
-     * Is stored even for an owner without a token, who may have one in a catalog into which this one is yet to be merged. A repeated
+     * Is stored even for an owner without a token, who may have one in a catalog into which this one is yet to be imported. A repeated
      * request changes nothing.
      */
     public CompletableFuture<Boolean> revoke(String owner, String request) {
@@ -100,10 +112,17 @@ public final class TokenLedger {
 
     public boolean admits(String digest) {
         Grant grant = grants.get(GRANT + digest);
-        return grant != null
-                && revocationsOf(grant.owner())
-                        .filter(revocation -> !grant.follows().contains(revocation.getKey()))
-                        .noneMatch(revocation -> revocation.getValue().mayFollow(GRANT + digest, grant));
+        if (grant == null) {
+            return false;
+        }
+        Long expiresMillis = grant.expiresMillis();
+        Stream<Revocation> unknownToGrant = revocationsOf(grant.owner())
+                .filter(revocation -> !grant.follows().contains(revocation.getKey()))
+                .map(Map.Entry::getValue);
+        return expiresMillis == null
+                ? unknownToGrant.noneMatch(revocation -> revocation.mayFollow(GRANT + digest, grant))
+                : environment.wallMillis() < expiresMillis
+                        && unknownToGrant.findAny().isEmpty();
     }
 
     /** They may be those of a leftover copy, and count before they are durable. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.leader;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -25,9 +26,9 @@ public final class TokenRequestHandler implements TokenService {
     }
 
     @Override
-    public CompletableFuture<Void> addToken(String owner, String digest) {
-        LOG.info("Making a token for {}", owner);
-        return tokens.add(owner, digest);
+    public CompletableFuture<Void> addToken(String owner, String digest, Instant expiry) {
+        LOG.info("Making a token for {}, which expires at {}", owner, expiry);
+        return tokens.add(owner, digest, expiry);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -146,8 +147,9 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<Void> addToken(String owner, String digest) {
-        return call(new ClientRequest.AddToken(owner, digest), Boolean.class).thenAccept(_ -> {});
+    public CompletableFuture<Void> addToken(String owner, String digest, Instant expiry) {
+        return call(new ClientRequest.AddToken(owner, digest, expiry.toEpochMilli()), Boolean.class)
+                .thenAccept(_ -> {});
     }
 
     @Override

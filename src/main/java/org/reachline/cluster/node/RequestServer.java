@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -74,8 +75,11 @@ final class RequestServer {
             case ClientRequest.Cancel cancel -> atDesk(desk -> desk.cancel(cancel.job(), cancel.holder()));
             case ClientRequest.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
             case ClientRequest.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
-            case ClientRequest.AddToken(String owner, String digest) ->
-                inTime(term().leader().tokens().addToken(owner, digest).thenApply(_ -> true));
+            case ClientRequest.AddToken(String owner, String digest, long expiresMillis) ->
+                inTime(term().leader()
+                        .tokens()
+                        .addToken(owner, digest, Instant.ofEpochMilli(expiresMillis))
+                        .thenApply(_ -> true));
             case ClientRequest.RevokeTokens(String owner, String key) ->
                 inTime(term().leader().tokens().revokeTokens(owner, key));
             case ClientRequest.AdmitToken(String digest) ->

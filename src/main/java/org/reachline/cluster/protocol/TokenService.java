@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.UnavailableException;
@@ -10,7 +11,7 @@ import org.reachline.cluster.UnavailableException;
  */
 public interface TokenService {
     /** Completes once the token is durable. An owner may have several. */
-    CompletableFuture<Void> addToken(String owner, String digest);
+    CompletableFuture<Void> addToken(String owner, String digest, Instant expiry);
 
     /**
      * Ends all tokens of an owner. Completes once that is durable, with whether the owner ever had one.

@@ -174,15 +174,15 @@ public final class ClusterClient implements AutoCloseable {
         return new String(body(members.send("/metrics", null, Duration.ZERO)), StandardCharsets.UTF_8);
     }
 
-    /** Returns the text of a new token. A repeated request may leave a further one, which nobody has. */
-    public String createToken(String owner) {
-        return read(onTokens(TokenRoutes.CREATE, owner), TokenRoutes.Created.class)
-                .token();
+    /** Makes a token. A repeated request may leave a further one, which nobody has. */
+    public IssuedToken createToken(String owner, Duration lifetime) {
+        return read(
+                onTokens(TokenRoutes.CREATE, new TokenRoutes.Wanted(owner, lifetime.toSeconds())), IssuedToken.class);
     }
 
     /** Ends all tokens of an owner, and tells whether that one ever had any. */
     public boolean revokeTokens(String owner) {
-        return read(onTokens(TokenRoutes.REVOKE, owner), TokenRoutes.Revoked.class)
+        return read(onTokens(TokenRoutes.REVOKE, new TokenRoutes.Named(owner)), TokenRoutes.Revoked.class)
                 .known();
     }
 
@@ -192,8 +192,8 @@ public final class ClusterClient implements AutoCloseable {
         members.close();
     }
 
-    private HttpResponse<byte[]> onTokens(String path, String owner) {
-        return members.send(path, Replies.line(new TokenRoutes.Named(owner)), Duration.ZERO);
+    private HttpResponse<byte[]> onTokens(String path, Object request) {
+        return members.send(path, Replies.line(request), Duration.ZERO);
     }
 
     private byte[] onJob(String prefix, String job, String suffix, byte @Nullable [] body, Duration wait) {

@@ -6,8 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.Token;
 import org.reachline.platform.transport.Credentials;
@@ -27,38 +32,56 @@ record TokenRoutes(Credentials credentials, Uploads uploads) {
         }
     }
 
-    record Created(String token) {}
+    /** Asks for a token. Without a lifetime, it gets the default. */
+    record Wanted(String name, @Nullable Long expiresInSeconds) {
+        Wanted {
+            var _ = new Named(name);
+            if (expiresInSeconds != null) {
+                Token.requireLifetime(Duration.ofSeconds(expiresInSeconds));
+            }
+        }
+
+        Duration lifetime() {
+            return expiresInSeconds == null ? Token.DEFAULT_LIFETIME : Duration.ofSeconds(expiresInSeconds);
+        }
+    }
 
     /** Tells whether that name ever had a token, which a mistyped one has not. */
     record Revoked(boolean known) {}
 
     void create(Context context, QueryParameters none) throws IOException {
-        Token token = Token.generate(nameIn(context), credentials);
+        Wanted wanted = read(context, Wanted.class, Wanted::name);
+        Token token = Token.generate(wanted.name(), credentials);
+        Instant expiry = Instant.now().plus(wanted.lifetime());
         Caller.of(context)
                 .jobs()
-                .addToken(token.owner(), token.digestUnder(credentials))
+                .addToken(token.owner(), token.digestUnder(credentials), expiry)
                 .join();
-        Replies.send(context.status(HttpStatus.CREATED), new Created(token.text()));
+        Replies.send(
+                context.status(HttpStatus.CREATED),
+                new IssuedToken(
+                        token.text(), expiry.truncatedTo(ChronoUnit.SECONDS).toString()));
     }
 
     void revoke(Context context, QueryParameters none) throws IOException {
         String request = Optional.ofNullable(context.header(REQUEST_KEY))
                 .filter(key -> !key.isBlank())
                 .orElseGet(() -> UUID.randomUUID().toString());
-        boolean known =
-                Caller.of(context).jobs().revokeTokens(nameIn(context), request).join();
+        boolean known = Caller.of(context)
+                .jobs()
+                .revokeTokens(read(context, Named.class, Named::name).name(), request)
+                .join();
         Admissions.outwaitLeases();
         Replies.send(context, new Revoked(known));
     }
 
-    private String nameIn(Context context) throws IOException {
+    private <T> T read(Context context, Class<T> type, Function<T, String> name) throws IOException {
         Caller.of(context).requireOperator();
-        String name = uploads.receive(
-                context, body -> Json.readStrictly(body, Named.class).name());
+        T request = uploads.receive(context, body -> Json.readStrictly(body, type));
         // A name is logged and stored.
         checkArgument(
-                !new CredentialFilter(credentials).areIn(name.getBytes(UTF_8)),
+                !new CredentialFilter(credentials).areIn(name.apply(request).getBytes(UTF_8)),
                 "nothing was changed: give the name of the token's holder, and not a token or a secret");
-        return name;
+        return request;
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.platform.transport;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
@@ -31,8 +32,10 @@ final class Handshake extends ByteToMessageDecoder {
         PROVEN
     }
 
+    private static final String PRODUCT = "reachline/";
+
     /** Ends with the version of the wire format. */
-    private static final byte[] PROTOCOL = "reachline/6\n".getBytes(UTF_8);
+    private static final byte[] PROTOCOL = (PRODUCT + "7\n").getBytes(UTF_8);
 
     private static final int NONCE_BYTES = 16;
     private static final int PROOF_BYTES = 32;
@@ -72,6 +75,7 @@ final class Handshake extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws IOException {
         if (expectedProof == null) {
+            requireNode(input);
             if (input.isReadable(PROTOCOL.length + NONCE_BYTES)) {
                 expect(
                         input,
@@ -88,6 +92,15 @@ final class Handshake extends ByteToMessageDecoder {
                             "the other end has another secret, or the link reached another node than " + acceptorName));
             context.fireUserEventTriggered(Event.PROVEN);
             context.pipeline().remove(this);
+        }
+    }
+
+    /** No release has sent anything before its greeting, so other bytes show another program, however few they are. */
+    private void requireNode(ByteBuf input) throws IOException {
+        int length = Math.min(input.readableBytes(), PRODUCT.length());
+        if (role == Role.DIALER && !PRODUCT.startsWith(input.toString(input.readerIndex(), length, ISO_8859_1))) {
+            input.skipBytes(input.readableBytes());
+            throw new IOException("the other end is no Reachline node");
         }
     }
 

@@ -3,12 +3,16 @@ package org.reachline.cluster.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,9 +23,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.leftover.PagedTable;
-import org.reachline.catalog.raft.Salvage;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
@@ -31,7 +35,6 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.RetentionLimits;
 
 /** Two catalogs that went their own ways, of which one is merged into the other. */
@@ -111,16 +114,6 @@ class LeftoverImporterTest {
     }
 
     @Test
-    @KnownIssue(because = "one id can show only one of two final results", failsWith = "what the leftover showed")
-    void aResultThatTheLeftoverShowedDoesNotChange() throws IOException {
-        JobRecord job = endInBoth();
-        catalog.merge(other.asLeftover());
-        assertThat(errorOf(catalog.jobs.endings().result(job)))
-                .as("what the leftover showed")
-                .isEqualTo("there");
-    }
-
-    @Test
     void bothEndingsSurviveFurtherMerges() throws IOException {
         JobRecord job = endInBoth();
         catalog.merge(other.asLeftover());
@@ -139,17 +132,64 @@ class LeftoverImporterTest {
         }
     }
 
-    @Test
-    void anOpenJobTakesTheLeftoversEndingEvenACancellation() throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"COMPLETE", "STOPPED", "INVALID", "CANCELLED", "FAILED"})
+    void anOpenJobTakesItsOwnSubmissionsAnswerAndIsNeverCancelledOrFailed(Status status) throws IOException {
         LedgerEntry entry = catalog.open(submission("key", 1));
         other.merge(catalog.asLeftover());
-        other.end(other.open(submission("key", 1)), Status.CANCELLED, "there");
+        answer(other, submission("key", 1), status);
 
         catalog.merge(other.asLeftover());
 
-        assertThat(entry.ended()).isCompleted();
-        assertThat(errorOf(catalog.jobs.endings().result(entry.job()))).isEqualTo("there");
-        assertThat(catalog.jobs.endings().otherEndRecords(entry.job())).isEmpty();
+        assertThat(entry.ended().isDone()).isEqualTo(status.isAnswer());
+        assertThat(catalog.jobs.endings().otherEndRecords(entry.job())).hasSize(status.isAnswer() ? 0 : 1);
+    }
+
+    /** Three catalogs submit, end and import a few checks at random. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void anImportOnlyInsertsAndLeavesNoEndingBehindInAnyOrder(long seed) throws IOException {
+        Random random = new Random(seed);
+        List<Status> statuses = List.of(Status.COMPLETE, Status.STOPPED, Status.CANCELLED, Status.FAILED);
+        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
+            List<TestLedger> ledgers = new ArrayList<>(List.of(catalog, other, third));
+            for (int step = 0; step < 80; step++) {
+                Collections.shuffle(ledgers, random);
+                TestLedger ledger = ledgers.getFirst();
+                ledger.wallMillis += random.nextInt(-60_000, 60_000);
+                Submission submission = submission("key-" + random.nextInt(12), 1);
+                switch (random.nextInt(4)) {
+                    case 0 -> ledger.open(submission);
+                    case 1 -> answer(ledger, submission, statuses.get(random.nextInt(statuses.size())));
+                    case 2 -> ledger.takeOver();
+                    default -> assertOnlyInserts(ledger, ledgers.getLast());
+                }
+            }
+        }
+    }
+
+    private static void assertOnlyInserts(TestLedger ledger, TestLedger source) throws IOException {
+        Map<String, Long> before = ledger.asLeftover().fingerprints("");
+        List<LedgerEntry> open =
+                ledger.jobs.newest().filter(entry -> !entry.ended().isDone()).toList();
+
+        assertThat(ledger.merge(source.asLeftover())).isEmpty();
+
+        assertThat(ledger.asLeftover().fingerprints(""))
+                .containsAllEntriesOf(Maps.filterKeys(before, key -> !key.startsWith(JobKeys.PLACED_END)));
+        assertThat(open)
+                .allMatch(entry ->
+                        !entry.ended().isDone() || entry.ended().join().status().isAnswer());
+        assertThat(ledger.lead.sizes(JobKeys.JOB).keySet())
+                .containsAll(source.lead.sizes(JobKeys.JOB).keySet());
+        assertThat(allEndings(ledger)).containsAll(allEndings(source));
+    }
+
+    private static List<String> allEndings(TestLedger ledger) {
+        return Stream.of(JobKeys.END, JobKeys.OTHER_END)
+                .flatMap(prefix -> ledger.lead.scan(prefix).entrySet().stream())
+                .map(end -> JobKeys.jobOf(end.getKey()) + Arrays.toString(end.getValue()))
+                .toList();
     }
 
     @Test
@@ -198,9 +238,6 @@ class LeftoverImporterTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "one id cannot both stay ended and run for its other submission",
-            failsWith = "the final results")
     void aSubmissionThatOnlyRepeatsAnEndedJobDoesNotOpenItAgain() throws IOException {
         for (Status status : List.of(Status.CANCELLED, Status.FAILED)) {
             catalog.end(catalog.open(submission(status.word(), 1)), status, "here");
@@ -219,41 +256,6 @@ class LeftoverImporterTest {
         assertThat(repeats)
                 .map(job -> errorOf(catalog.jobs.endings().result(job)))
                 .containsOnly("here");
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 30, 120})
-    void aLaterSubmissionThatIsOpenInTheLeftoverRunsThoughAnExpiredOneWasCancelled(int clockSetBackMinutes)
-            throws IOException {
-        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
-        other.merge(catalog.asLeftover());
-        other.pass(Duration.ofMinutes(62));
-        other.wallMillis -= Duration.ofMinutes(clockSetBackMinutes).toMillis();
-        assertThatASubmissionToTheOtherRunsAfterAMerge();
-    }
-
-    @Test
-    void aLaterSubmissionThatIsOpenInTheLeftoverRunsThoughAnEarlierWasCancelled() throws IOException {
-        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
-        assertThatASubmissionToTheOtherRunsAfterAMerge();
-    }
-
-    private void assertThatASubmissionToTheOtherRunsAfterAMerge() throws IOException {
-        JobRecord later = other.open(submission("key", 1)).job();
-        List<LedgerEntry> toRun = new ArrayList<>();
-        catalog.jobs.whenAnyIsAdopted(toRun::add);
-
-        catalog.merge(other.asLeftover());
-
-        assertThat(toRun).hasSize(1);
-        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
-            assertThat(catalog.jobs.newest())
-                    .singleElement()
-                    .matches(entry -> !entry.ended().isDone());
-            assertThat(catalog.jobs.spec(later).unpack()).isEqualTo(submission("key", 1));
-            assertThat(catalog.jobs.endings().otherResult(later, 0).map(LeftoverImporterTest::errorOf))
-                    .hasValue("here");
-        }
     }
 
     @ParameterizedTest
@@ -276,124 +278,36 @@ class LeftoverImporterTest {
         assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
     }
 
-    /** A leader may have logged a result that no client saw, before the next one confirmed a cancellation. */
     @ParameterizedTest
-    @CsvSource({"true, COMPLETE, CANCELLED", "false, CANCELLED, COMPLETE"})
-    void aCompleteResultTakesThePlaceOfACancellationIfItWasConfirmed(boolean confirmed, Status shown, Status kept)
+    @CsvSource({"CANCELLED, false", "CANCELLED, true", "FAILED, false", "FAILED, true"})
+    void anImportedAnswerIsKeptBesideAnEndingWithoutOneAndNeverReplacesIt(Status status, boolean importsFirst)
             throws IOException {
-        LedgerEntry own = catalog.open(submission("key", 1));
-        other.merge(catalog.asLeftover());
-        catalog.end(own, Status.CANCELLED, "here");
-        other.jobs.end(
-                other.open(submission("key", 1)),
-                new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
-        if (!confirmed) {
-            other.lead
-                    .write(Map.of(Salvage.UNCONFIRMED + JobKeys.END + own.job().id(), new byte[0]), Set.of())
-                    .join();
+        complete(other, submission("key", 1));
+        LedgerEntry entry = catalog.open(submission("key", 1));
+        if (importsFirst) {
+            catalog.merge(other.asLeftover());
         }
+        catalog.end(entry, status, "here");
 
         for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
             catalog.merge(other.asLeftover());
-            assertThat(catalog.jobs
-                            .find(own.job().id())
-                            .orElseThrow()
-                            .ended()
-                            .join()
-                            .status())
-                    .isEqualTo(shown);
-            assertThat(catalog.jobs.endings().endRecord(own.job()).status()).isEqualTo(shown);
-            assertThat(catalog.jobs.endings().otherEndRecords(own.job()))
-                    .extracting(EndRecord::status)
-                    .containsExactly(kept);
+            assertShows(entry.job(), status);
+            assertThat(catalog.jobs.endings().otherResult(entry.job(), 0).map(result -> result.unpack(String.class)))
+                    .hasValue("result");
         }
         catalog.pass(Duration.ofMinutes(62));
         assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
     }
 
-    @ParameterizedTest
-    @CsvSource({"CANCELLED", "FAILED"})
-    void anEarlierSubmissionsResultTakesThePlaceOfAnEndingWithoutOneButNotForOtherFiles(Status status)
-            throws IOException {
-        for (String key : List.of("same", "edited")) {
-            complete(other, submission(key, 1));
-        }
-        other.pass(Duration.ofMinutes(50));
-        catalog.pass(Duration.ofMinutes(50));
-        List<LedgerEntry> own = List.of(catalog.open(submission("same", 1)), catalog.open(submission("edited", 2)));
-        own.forEach(entry -> catalog.end(entry, status, "here"));
-
-        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
-            catalog.merge(other.asLeftover());
-            catalog.pass(Duration.ofMinutes(20));
-            assertThat(own)
-                    .map(entry -> catalog.jobs.endings().endRecord(entry.job()).status())
-                    .containsExactly(Status.COMPLETE, status);
-            assertThat(catalog.jobs.endings().otherEndRecords(own.getFirst().job()))
-                    .extracting(EndRecord::status)
-                    .containsExactly(status);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"CANCELLED, false", "CANCELLED, true", "FAILED, false", "FAILED, true"})
-    void soDoesItIfThatEndingComesAfterTheMerge(Status status, boolean newLeader) throws IOException {
-        complete(other, submission("key", 1));
-        other.pass(Duration.ofMinutes(50));
-        JobRecord job = catalog.open(submission("key", 1)).job();
-        catalog.merge(other.asLeftover());
-        if (newLeader) {
-            catalog.takeOver();
-        }
-
-        catalog.end(catalog.open(submission("key", 1)), status, "here");
-
-        assertShowsTheResultAndKeeps(job, status);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void soDoesItIfAThirdCopyHasThatEnding(boolean resultComesFirst) throws IOException {
-        complete(other, submission("key", 1));
-        JobRecord job = catalog.open(submission("key", 1)).job();
-        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
-            third.merge(catalog.asLeftover());
-            (resultComesFirst ? catalog : third).merge(other.asLeftover());
-            TestLedger cancelling = resultComesFirst ? third : catalog;
-            cancelling.end(cancelling.open(submission("key", 1)), Status.CANCELLED, "here");
-
-            catalog.merge(third.asLeftover());
-        }
-
-        assertShowsTheResultAndKeeps(job, Status.CANCELLED);
-    }
-
     @Test
-    void soDoesItIfThatEndingComesWhileTheResultIsBeingWritten() throws IOException {
-        complete(other, submission("key", 1));
-        LedgerEntry entry = catalog.open(submission("key", 1));
-        LeftoverJob found =
-                new LeftoverJobReader(other.asLeftover()).read(entry.job().id());
+    void theNotesOfAnEarlierReleasesMergeExpireWithTheirJob() {
+        String id = catalog.finish(submission("key", 1));
+        catalog.lead
+                .write(Map.of(JobKeys.MERGED_SUBMISSION + id + "/1", Records.write(true)), Set.of())
+                .join();
 
-        boolean adopted = catalog.jobs.adopt(found);
-        catalog.end(entry, Status.CANCELLED, "here");
-        assertThat(adopted || catalog.jobs.adopt(found)).isTrue();
-        catalog.takeOver();
+        catalog.pass(Duration.ofMinutes(62));
 
-        assertShowsTheResultAndKeeps(entry.job(), Status.CANCELLED);
-    }
-
-    private void assertShowsTheResultAndKeeps(JobRecord job, Status kept) {
-        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
-            catalog.pass(Duration.ofMinutes(25));
-            assertThat(catalog.jobs.find(job.id()).orElseThrow().ended())
-                    .isCompletedWithValueMatching(end -> end.status() == Status.COMPLETE);
-            assertThat(catalog.jobs.endings().result(job).unpack(String.class)).isEqualTo("result");
-            assertThat(catalog.jobs.endings().otherEndRecords(job))
-                    .extracting(EndRecord::status)
-                    .containsExactly(kept);
-        }
-        catalog.pass(Duration.ofMinutes(20));
         assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
     }
 
@@ -405,10 +319,10 @@ class LeftoverImporterTest {
         other.open(submission("key", 1));
         List<PagedTable> copies = List.of(other.asLeftover(), catalog.asLeftover());
         if (endsBeforeTheFirstMerge) {
-            catalog.end(own, Status.CANCELLED, "first");
+            catalog.end(own, Status.CANCELLED, "here");
         }
         catalog.merge(other.asLeftover());
-        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
+        catalog.end(own, Status.CANCELLED, endsBeforeTheFirstMerge ? "too late" : "here");
 
         for (PagedTable copy : copies) {
             catalog.merge(copy);
@@ -432,9 +346,6 @@ class LeftoverImporterTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "an open job goes by the ending of its first submission alone",
-            failsWith = "the submission that nobody has cancelled")
     void aThirdCopysCancellationDoesNotEndASubmissionThatWasMergedBefore() throws IOException {
         JobRecord job = catalog.open(submission("key", 1)).job();
         other.pass(Duration.ofMinutes(1));
@@ -453,31 +364,6 @@ class LeftoverImporterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norDoesASubmissionThatWasMergedIntoTheCopyThatHasTheEnding(boolean knowsTheEnding) throws IOException {
-        JobRecord job;
-        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
-            job = third.open(submission("key", 1)).job();
-            other.open(submission("key", 1));
-            third.merge(other.asLeftover());
-            third.end(third.open(submission("key", 1)), Status.CANCELLED, "here");
-            if (knowsTheEnding) {
-                third.lead.confirm().join();
-                for (String prefix : List.of(JobKeys.JOB, JobKeys.END, JobKeys.RESULT, SourceParts.PREFIX)) {
-                    catalog.lead.write(third.lead.scan(prefix), Set.of()).join();
-                }
-                catalog.takeOver();
-            }
-            catalog.merge(third.asLeftover());
-        }
-        catalog.takeOver();
-
-        catalog.merge(other.asLeftover());
-
-        assertStaysCancelled(job);
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"STOPPED", "INVALID"})
     void everyAnswerStaysWhateverBecameOfTheOtherSubmission(Status status) throws IOException {
         JobRecord job = answer(catalog, submission("key", 1), status);
@@ -489,22 +375,6 @@ class LeftoverImporterTest {
         complete(other, submission("key", 1));
         catalog.merge(other.asLeftover());
         assertShows(job, status);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"STOPPED, false", "STOPPED, true", "INVALID, false", "INVALID, true"})
-    void everyAnswerTakesThePlaceOfACancellation(Status status, boolean mergesFirst) throws IOException {
-        answer(other, submission("key", 1), status);
-        LedgerEntry entry = catalog.open(submission("key", 1));
-        if (mergesFirst) {
-            catalog.merge(other.asLeftover());
-        }
-        catalog.end(entry, Status.CANCELLED, "here");
-        if (!mergesFirst) {
-            catalog.merge(other.asLeftover());
-        }
-
-        assertShows(entry.job(), status);
     }
 
     @ParameterizedTest
@@ -528,7 +398,7 @@ class LeftoverImporterTest {
     }
 
     @Test
-    void anOldResultThatTakesThePlaceOfANewCancellationDoesNotTakeThatWithIt() throws IOException {
+    void anOldResultThatIsImportedDoesNotExpireANewCancellation() throws IOException {
         LedgerEntry own = catalog.open(submission("key", 1));
         other.merge(catalog.asLeftover());
         complete(other, submission("key", 1));

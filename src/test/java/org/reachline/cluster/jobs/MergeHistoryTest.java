@@ -2,8 +2,6 @@ package org.reachline.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,24 +29,21 @@ class MergeHistoryTest {
     private static final Duration RETENTION = Duration.ofSeconds(60);
     private static final Duration TICK = Duration.ofSeconds(10);
 
-    /** For each ending's text, the dates of the submissions that its job stood for when it ended. */
-    private final SetMultimap<String, Long> endedBy = HashMultimap.create();
-
     /**
      * What a catalog owes its clients.
      *
      * @param owedUntil for each ending's text, the time until which it must be had
-     * @param joined for each job, the dates of the submissions that it has stood for in earlier merges
+     *
      */
-    private record Side(TestLedger ledger, Map<String, Long> owedUntil, SetMultimap<String, Long> joined) {
+    private record Side(TestLedger ledger, Map<String, Long> owedUntil) {
         Side(TestLedger ledger) {
-            this(ledger, new HashMap<>(), HashMultimap.create());
+            this(ledger, new HashMap<>());
         }
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 5, 7})
-    void noEndingGoesEarlyAndNoSubmissionIsEndedByAnother(long seed, @TempDir Path root) throws IOException {
+    void noEndingGoesEarlyOrChangesAndNoJobIsEndedButByItsOwnAnswer(long seed, @TempDir Path root) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         try (TestLedger first = TestLedger.form(root.resolve("first"), RetentionLimits.of(RETENTION));
                 TestLedger second = TestLedger.form(root.resolve("second"), RetentionLimits.of(RETENTION))) {
@@ -65,10 +60,7 @@ class MergeHistoryTest {
                     default -> sides.forEach(each -> each.ledger().pass(TICK));
                 }
                 for (Side each : sides) {
-                    each.joined().keySet().removeIf(id -> !each.ledger().holds(id));
-                    assertThat(hidingResultsIn(each.ledger()))
-                            .as("step %d", step)
-                            .isEmpty();
+
                     each.owedUntil().values().removeIf(time -> time <= each.ledger().monotonicMillis);
                     assertThat(each.owedUntil().keySet()).as("step %d", step).isSubsetOf(endingsIn(each.ledger()));
                 }
@@ -85,82 +77,36 @@ class MergeHistoryTest {
                     new JobEnding(
                             complete ? Status.COMPLETE : Status.CANCELLED, Packed.ofValue(text), Packed.ofValue(text)));
             ledger.await(entry.ended());
-            endedBy.put(text, entry.job().submittedMillis());
-            endedBy.putAll(text, side.joined().get(entry.job().id()));
+
             side.owedUntil().put(text, ledger.monotonicMillis + RETENTION.toMillis());
         }
     }
 
-    private void merge(Side from, Side into) throws IOException {
+    private static void merge(Side from, Side into) throws IOException {
+        Map<String, Long> shown = into.ledger().asLeftover().fingerprints(JobKeys.RESULT);
         List<LedgerEntry> before = into.ledger()
                 .jobs
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
                 .toList();
-        noteSubmissions(into, into);
-        List<String> endedForGood = from.ledger()
-                .jobs
-                .newest()
-                .map(LedgerEntry::job)
-                .filter(theirs -> into.joined().containsEntry(theirs.id(), theirs.submittedMillis()))
-                .map(JobRecord::id)
-                .filter(id -> before.stream().noneMatch(open -> open.job().id().equals(id)))
-                .toList();
 
         assertThat(into.ledger().merge(from.ledger().asLeftover())).isEmpty();
 
         into.owedUntil().putAll(from.owedUntil());
-        assertThat(endedForGood)
-                .allMatch(
-                        id -> into.ledger().jobs.find(id).orElseThrow().ended().isDone());
+        assertThat(into.ledger().asLeftover().fingerprints(JobKeys.RESULT)).containsAllEntriesOf(shown);
+        assertThat(from.ledger().jobs.newest())
+                .allMatch(theirs -> into.ledger().holds(theirs.job().id()));
         for (LedgerEntry open : before) {
             assertThat(open.ended().isDone())
                     .isEqualTo(from.ledger()
                             .jobs
                             .find(open.job().id())
                             .filter(theirs -> theirs.ended().isDone()
+                                    && theirs.ended().join().status() == Status.COMPLETE
                                     && theirs.job().submittedMillis()
                                             == open.job().submittedMillis())
                             .isPresent());
         }
-        assertThat(completeIn(from))
-                .allMatch(id -> completeIn(into).contains(id)
-                        || before.stream().anyMatch(open -> open.job().id().equals(id)));
-        from.ledger().jobs.newest().filter(theirs -> !theirs.ended().isDone()).forEach(theirs -> {
-            LedgerEntry now = into.ledger().jobs.find(theirs.job().id()).orElseThrow();
-            if (now.ended().isDone() && now.ended().join().status() == Status.CANCELLED) {
-                assertThat(endingsOf(now, into.ledger()))
-                        .anyMatch(
-                                text -> endedBy.containsEntry(text, theirs.job().submittedMillis()));
-            }
-        });
-        noteSubmissions(from, into);
-    }
-
-    private static void noteSubmissions(Side from, Side into) {
-        from.ledger()
-                .jobs
-                .newest()
-                .map(LedgerEntry::job)
-                .forEach(job -> into.joined().put(job.id(), job.submittedMillis()));
-    }
-
-    private static Stream<JobRecord> hidingResultsIn(TestLedger ledger) {
-        return ledger.jobs
-                .newest()
-                .filter(entry -> entry.ended().isDone() && entry.ended().join().status() != Status.COMPLETE)
-                .map(LedgerEntry::job)
-                .filter(job -> ledger.jobs.endings().otherEndRecords(job).stream()
-                        .anyMatch(end -> end.status() == Status.COMPLETE));
-    }
-
-    private static List<String> completeIn(Side side) {
-        return side.ledger()
-                .jobs
-                .newest()
-                .filter(entry -> entry.ended().isDone() && entry.ended().join().status() == Status.COMPLETE)
-                .map(entry -> entry.job().id())
-                .toList();
     }
 
     private static List<String> endingsIn(TestLedger ledger) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,7 @@ import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.Token;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packet;
@@ -131,6 +133,12 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
         LedgerEntry entry = open(submission);
         end(entry, Status.FAILED, "the result of " + submission.model());
         return entry.job().id();
+    }
+
+    /** Makes a token with the default lifetime. */
+    void grant(String owner, String digest) {
+        tokens.add(owner, digest, Instant.ofEpochMilli(wallMillis).plus(Token.DEFAULT_LIFETIME))
+                .join();
     }
 
     boolean holds(String id) {

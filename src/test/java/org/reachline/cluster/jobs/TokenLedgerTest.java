@@ -8,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
@@ -25,9 +28,9 @@ import org.reachline.catalog.protocol.FingerprintPage;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Salvage;
+import org.reachline.cluster.Token;
 import org.reachline.cluster.leader.TokenRequestHandler;
 import org.reachline.cluster.protocol.TokenService;
-import org.reachline.testing.KnownIssue;
 
 @Timeout(120)
 class TokenLedgerTest {
@@ -37,13 +40,13 @@ class TokenLedgerTest {
     @Test
     void aRevocationEndsAllEarlierTokensOfItsOwnerAndNoOthers() throws IOException {
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
-            catalog.tokens.add("ada", "first").join();
-            catalog.tokens.add("ada", "second").join();
-            catalog.tokens.add("bob", "bob's").join();
+            catalog.grant("ada", "first");
+            catalog.grant("ada", "second");
+            catalog.grant("bob", "bob's");
             catalog.wallMillis -= 60_000;
             assertThat(catalog.tokens.revoke("ada", "1").join()).isTrue();
             assertThat(catalog.tokens.revoke("nobody", "1").join()).isFalse();
-            catalog.tokens.add("ada", "later").join();
+            catalog.grant("ada", "later");
 
             for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
                 assertThat(List.of("first", "second", "bob's", "later", "unknown"))
@@ -57,84 +60,70 @@ class TokenLedgerTest {
     void aMergeBringsRevocationsAndNoTokens() throws IOException {
         try (TestLedger revoking = TestLedger.form(root.resolve("revoking"), LedgerLimits.DEFAULT);
                 TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
-            revoking.tokens.add("ada", "common").join();
-            unaware.tokens.add("ada", "common").join();
+            revoking.grant("ada", "common");
+            unaware.grant("ada", "common");
             revoking.tokens.revoke("ada", "1").join();
-            revoking.tokens.add("ada", "after the revocation").join();
-            unaware.tokens.add("ada", "beside the revocation").join();
-            unaware.wallMillis += 1_000;
-            unaware.tokens.add("ada", "made again later").join();
-            unaware.tokens.add("bob", "bob's").join();
+            revoking.grant("ada", "after the revocation");
+            unaware.grant("ada", "beside the revocation");
+            unaware.wallMillis += 3_600_000;
+            unaware.grant("ada", "under a clock that is ahead");
+            unaware.grant("bob", "bob's");
 
             PagedTable withoutRevocation = unaware.asLeftover();
             unaware.merge(revoking.asLeftover());
             revoking.merge(withoutRevocation);
             revoking.takeOver();
 
-            List<String> all =
-                    List.of("common", "after the revocation", "beside the revocation", "made again later", "bob's");
+            List<String> all = List.of(
+                    "common", "after the revocation", "beside the revocation", "under a clock that is ahead", "bob's");
             assertThat(all).filteredOn(revoking.tokens::admits).containsExactly("after the revocation");
-            assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("made again later", "bob's");
+            assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("bob's");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void aTokenCountsOnlyInTheCatalogThatMadeItWhateverTheClocks(long skewMillis) throws IOException {
+        try (TestLedger first = TestLedger.form(root.resolve("first"), LedgerLimits.DEFAULT);
+                TestLedger second = TestLedger.form(root.resolve("second"), LedgerLimits.DEFAULT)) {
+            first.wallMillis += skewMillis;
+            second.grant("ada", "before the recovery");
+            recover(first, first.wallMillis);
+            first.grant("ada", "of the other catalog");
+            first.tokens.revoke("bob", "1").join();
+            recover(second, second.wallMillis);
+            second.grant("bob", "made since");
+
+            second.merge(first.asLeftover());
+
+            assertThat(List.of("before the recovery", "of the other catalog", "made since"))
+                    .filteredOn(second.tokens::admits)
+                    .containsExactly("made since");
         }
     }
 
     @Test
-    void theRecoveryOfAMergedCopyEndsAllTokensOnceHoweverItIsPassedOn() throws IOException {
-        try (TestLedger recovered = TestLedger.form(root.resolve("recovered"), LedgerLimits.DEFAULT);
-                TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT);
-                TestLedger third = TestLedger.form(root.resolve("third"), LedgerLimits.DEFAULT)) {
-            unaware.wallMillis += 3_600_000;
-            unaware.tokens.add("ada", "before").join();
-            third.tokens.add("ada", "before").join();
-            recover(recovered, 5);
-            recovered.tokens.add("ada", "after").join();
+    void aTokenEndsAtItsExpiryUnderEveryLeaderAndOneOfAnEarlierReleaseHasNone() throws IOException {
+        try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
+            grantAsAnEarlierRelease(catalog, "released");
+            catalog.grant("ada", "new");
+            catalog.wallMillis += Token.DEFAULT_LIFETIME.toMillis() - 1;
+            assertThat(catalog.tokens.admits("new")).isTrue();
 
-            assertThat(unaware.merge(recovered.asLeftover())).isEmpty();
-            unaware.tokens.add("ada", "after").join();
-            unaware.merge(recovered.asLeftover());
-            third.merge(unaware.asLeftover());
-            third.tokens.add("ada", "after").join();
-            recovered.merge(third.asLeftover());
+            catalog.wallMillis++;
 
-            for (TestLedger each : List.of(recovered, unaware, third)) {
-                assertThat(List.of("before", "after"))
-                        .filteredOn(each.tokens::admits)
-                        .containsExactly("after");
+            for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+                assertThat(List.of("released", "new"))
+                        .filteredOn(catalog.tokens::admits)
+                        .containsExactly("released");
             }
         }
     }
 
-    @Test
-    void aRecoveryBeforeTheCatalogsOwnEndsNoToken() throws IOException {
-        try (TestLedger earlier = TestLedger.form(root.resolve("earlier"), LedgerLimits.DEFAULT);
-                TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
-            recover(earlier, 5);
-            recover(catalog, 6);
-            catalog.tokens.add("ada", "after").join();
-
-            catalog.merge(earlier.asLeftover());
-
-            assertThat(catalog.tokens.admits("after")).isTrue();
-        }
-    }
-
-    @Test
-    @KnownIssue(
-            because = "only clocks order two recoveries that never saw each other",
-            failsWith = "the token that the second recovery ended")
-    void theLaterOfTwoRecoveriesCountsWhateverTheClocks() throws IOException {
-        try (TestLedger fast = TestLedger.form(root.resolve("fast"), LedgerLimits.DEFAULT);
-                TestLedger second = TestLedger.form(root.resolve("second"), LedgerLimits.DEFAULT)) {
-            recover(fast, second.wallMillis + 3_600_000);
-            fast.tokens.add("ada", "between").join();
-            recover(second, second.wallMillis);
-
-            fast.merge(second.asLeftover());
-
-            assertThat(fast.tokens.admits("between"))
-                    .as("the token that the second recovery ended")
-                    .isFalse();
-        }
+    private static void grantAsAnEarlierRelease(TestLedger catalog, String digest) {
+        byte[] record = Records.write(Map.of("owner", "ada", "madeMillis", catalog.wallMillis, "follows", List.of()));
+        catalog.lead.write(Map.of("tokens/grant/" + digest, record), Set.of()).join();
+        catalog.takeOver();
     }
 
     private static void recover(TestLedger catalog, long serial) {
@@ -158,9 +147,9 @@ class TokenLedgerTest {
             }
         };
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
-            catalog.tokens.add("ada", "before").join();
+            catalog.grant("ada", "before");
             assertThat(catalog.merge(damaged)).isPresent();
-            catalog.tokens.add("ada", "after").join();
+            catalog.grant("ada", "after");
             catalog.merge(damaged);
 
             assertThat(List.of("before", "after"))
@@ -188,10 +177,10 @@ class TokenLedgerTest {
     private List<String> admittedAfterMergingALogDamagedAt(String key, String... knownGrants) throws IOException {
         Path folder = root.resolve("revoking");
         try (TestLedger revoking = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
-            revoking.tokens.add("ada", "revoked").join();
-            revoking.tokens.add("bob", "earlier").join();
+            revoking.grant("ada", "revoked");
+            revoking.grant("bob", "earlier");
             revoking.tokens.revoke("ada", "1").join();
-            revoking.tokens.add("bob", "later").join();
+            revoking.grant("bob", "later");
         }
         Copy copy = new CatalogFolder(folder).current().getFirst();
         int holes = 0;
@@ -204,9 +193,8 @@ class TokenLedgerTest {
         }
         assertThat(holes).isOne();
         try (TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
-            unaware.tokens.add("ada", "revoked").join();
-            Stream.of(knownGrants)
-                    .forEach(grant -> unaware.tokens.add("bob", grant).join());
+            unaware.grant("ada", "revoked");
+            Stream.of(knownGrants).forEach(grant -> unaware.grant("bob", grant));
             unaware.merge(new LocalPagedTable(Salvage.of(copy, GroupId.NONE).table()));
             return Stream.of("revoked").filter(unaware.tokens::admits).toList();
         }
@@ -216,9 +204,9 @@ class TokenLedgerTest {
     void aRevocationEndsEverySpellingOfItsNameAndItsRepetitionEndsNothing() throws IOException {
         List<String> spellings = List.of("Ren\u00e9e B", "Rene\u0301e B", "\ufeffRen\u00e9e\u00a0B ", "Renee B");
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
-            spellings.forEach(name -> catalog.tokens.add(name, name).join());
+            spellings.forEach(name -> catalog.grant(name, name));
             catalog.tokens.revoke(spellings.getFirst(), "1").join();
-            catalog.tokens.add(spellings.get(1), "later").join();
+            catalog.grant(spellings.get(1), "later");
             catalog.takeOver();
             catalog.tokens.revoke(spellings.getFirst(), "1").join();
 
@@ -232,7 +220,8 @@ class TokenLedgerTest {
         TokenService deposed;
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
             deposed = new TokenRequestHandler(catalog.tokens, catalog.lead, Runnable::run);
-            deposed.addToken("ada", "digest").join();
+            deposed.addToken("ada", "digest", Instant.ofEpochMilli(Long.MAX_VALUE))
+                    .join();
             assertThat(deposed.admitsToken("digest").join()).isTrue();
         }
 
@@ -242,10 +231,10 @@ class TokenLedgerTest {
     @Test
     void anEarlierReleasesRevocationOfAnotherSpellingEndsOnlyEarlierTokens() throws IOException {
         try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
-            catalog.tokens.add("ada", "before").join();
+            grantAsAnEarlierRelease(catalog, "before");
             byte[] record = Records.write(Map.of("owner", "ada ", "madeMillis", catalog.wallMillis + 1));
             catalog.wallMillis += 2;
-            catalog.tokens.add("ada", "after").join();
+            grantAsAnEarlierRelease(catalog, "after");
             catalog.tokens
                     .addRevocations(Map.of(TokenLedger.REVOCATION + "old", record))
                     .join();

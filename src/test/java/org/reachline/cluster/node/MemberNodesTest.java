@@ -2,11 +2,13 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -79,7 +81,9 @@ class MemberNodesTest {
         try (Node member = start(cluster, a);
                 NettyTransport witness = NettyTransport.forCaller(cluster.credentials())) {
             awaitStatus(member, _ -> true);
-            member.jobs().addToken("ada", "before").join();
+            member.jobs()
+                    .addToken("ada", "before", Instant.ofEpochMilli(Long.MAX_VALUE))
+                    .join();
             assertThatThrownBy(member.jobs().spec("job")::join).hasRootCauseMessage("no such job: job");
 
             new CatalogRequest.Testify(
@@ -90,7 +94,9 @@ class MemberNodesTest {
 
             assertThatThrownBy(member.jobs().spec("job")::join)
                     .hasMessageContainingAll("may be missing", "1970-01-01T00:00:01Z");
-            member.jobs().addToken("ada", "after").join();
+            member.jobs()
+                    .addToken("ada", "after", Instant.ofEpochMilli(Long.MAX_VALUE))
+                    .join();
             assertThat(List.of("before", "after"))
                     .filteredOn(token -> member.jobs().admitsToken(token).join())
                     .containsExactly("after");

@@ -1,6 +1,7 @@
 package org.reachline.cluster.web;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -183,7 +184,7 @@ final class FakeJobs implements JobService {
     }
 
     @Override
-    public CompletableFuture<Void> addToken(String owner, String digest) {
+    public CompletableFuture<Void> addToken(String owner, String digest, Instant expiry) {
         ownersByToken.put(digest, owner);
         return CompletableFuture.completedFuture(null);
     }

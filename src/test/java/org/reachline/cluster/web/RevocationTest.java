@@ -80,7 +80,7 @@ class RevocationTest {
 
     @Test
     void requestsThatWereOpenNeitherSubmitNorRead() throws IOException {
-        String token = operator.createToken("ada");
+        String token = operator.createToken("ada", Token.DEFAULT_LIFETIME).token();
         byte[] noise = new byte[10 << 20];
         new SplittableRandom(1).nextBytes(noise);
         String large = operator.submit(job("bob", noise)).join();
@@ -100,7 +100,10 @@ class RevocationTest {
 
     @Test
     void aCallThatAPausedMemberPassesOnLateHasNoEffect() {
-        String digest = Token.parse(operator.createToken("cy")).orElseThrow().digestUnder(cluster.credentials());
+        String digest = Token.parse(
+                        operator.createToken("cy", Token.DEFAULT_LIFETIME).token())
+                .orElseThrow()
+                .digestUnder(cluster.credentials());
         JobService admitted = node.jobs().withToken(digest);
         String job = admitted.submit(job("cy", new byte[1])).join();
 
@@ -113,7 +116,7 @@ class RevocationTest {
     @Test
     void aLateTryOfARevocationEndsNoLaterToken() throws IOException {
         assertThat(revokeDee("first")).startsWith("200");
-        String token = operator.createToken("dee");
+        String token = operator.createToken("dee", Token.DEFAULT_LIFETIME).token();
 
         assertThat(revokeDee("first")).startsWith("200");
         assertThat(raw.ask("GET jobs", token, "")).startsWith("200");
@@ -124,7 +127,7 @@ class RevocationTest {
 
     @Test
     void oneHoldersUploadsKeepNobodyOut() throws IOException {
-        String token = operator.createToken("eve");
+        String token = operator.createToken("eve", Token.DEFAULT_LIFETIME).token();
         for (int size :
                 List.of(JobRequest.LIMIT_BYTES - 1, JobRequest.LIMIT_BYTES - 1, JobRequest.LIMIT_BYTES - 1, 3)) {
             try {
@@ -136,15 +139,19 @@ class RevocationTest {
             }
         }
 
-        assertThat(raw.ask("POST jobs", operator.createToken("bob"), JOB + " ".repeat(1 << 20)))
+        assertThat(raw.ask(
+                        "POST jobs",
+                        operator.createToken("bob", Token.DEFAULT_LIFETIME).token(),
+                        JOB + " ".repeat(1 << 20)))
                 .startsWith("201");
         assertThat(operator.revokeTokens("eve")).isTrue();
     }
 
     @Test
     void oneHoldersConnectionsKeepNobodyOut() throws IOException {
-        String token = operator.createToken("fay");
-        Socket others = keptOpen(operator.createToken("bob"));
+        String token = operator.createToken("fay", Token.DEFAULT_LIFETIME).token();
+        Socket others =
+                keptOpen(operator.createToken("bob", Token.DEFAULT_LIFETIME).token());
         Socket oldest = keptOpen(token);
         for (int count = 0; count < 2 * CONNECTIONS; count++) {
             var _ = keptOpen(token);

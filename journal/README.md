@@ -161,6 +161,9 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Making the manual true](making-the-manual-true.md)
 - [Checks of changed tests](changed-tests.md)
 - [Starting the JVM](starting-the-jvm.md)
+- [Small misreads of the surroundings](small-misreads.md)
+- [Secrets in the wrong place](misplaced-secrets.md)
+- [What the page hid](what-the-page-hid.md)
 - [Warming up a new node](warming-up.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [The long runs](long-runs.md)

@@ -11,11 +11,13 @@ import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.check.report.AgainstText;
 import org.reachline.check.report.Judgement;
+import org.reachline.model.language.Questions;
 import org.reachline.model.task.Progress;
 
 /**
  * One line of the list of jobs. Times count from the epoch.
  *
+ * @param questions what was asked beside the model's text, such as constants or a query; null if nothing was
  * @param endedMillis is 0 until the job has ended
  * @param verdicts is empty unless the job is complete or decided
  * @param findings those that the verdicts do not show: failed properties, or all that a job found before it ended early
@@ -27,6 +29,7 @@ public record JobSummary(
         String job,
         String model,
         String owner,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Questions questions,
         Status status,
         long submittedMillis,
         long endedMillis,

@@ -5,9 +5,11 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.check.report.AgainstText;
@@ -16,6 +18,7 @@ import org.reachline.check.report.VerdictText;
 import org.reachline.check.report.Wording;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
+import org.reachline.model.language.Questions;
 import org.reachline.model.task.OwnerTime;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.time.SystemZone;
@@ -120,13 +123,19 @@ public final class StatusReport {
 
             table.add(
                     job.job(),
-                    job.model(),
+                    job.model() + settings(job),
                     job.owner(),
                     DATE.format(SystemZone.toLocal(Instant.ofEpochMilli(job.submittedMillis()))),
                     job.status().word() + phase(job.progress()) + verdict(job) + otherEndings(job),
                     Wording.number(states));
         }
         return table.lines();
+    }
+
+    private static String settings(JobSummary job) {
+        return Objects.requireNonNullElse(job.questions(), Questions.NONE).constants().entrySet().stream()
+                .map(constant -> " --set " + constant.getKey() + "=" + constant.getValue())
+                .collect(Collectors.joining());
     }
 
     private static String otherEndings(JobSummary job) {

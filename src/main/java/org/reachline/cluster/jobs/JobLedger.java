@@ -27,6 +27,7 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,6 +215,11 @@ public final class JobLedger {
         PackedSources sources =
                 StoredJob.read(Records.get(lead, JOB + job.id())).sources(parts::read);
         return new JobSpec(job.id(), job.key(), job.owner(), job.model(), job.options(), sources, job.query());
+    }
+
+    /** Returns the first part of a job's sources, for {@link PackedSources#questionsIn}. */
+    public Optional<Packed> contents(JobRecord job) {
+        return StoredJob.read(Records.get(lead, JOB + job.id())).contents(parts::read);
     }
 
     /** Tells whether a job is a query, and so no check of its model. */

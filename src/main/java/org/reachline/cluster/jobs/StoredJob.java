@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
@@ -19,6 +20,11 @@ sealed interface StoredJob {
     List<String> digests();
 
     PackedSources sources(Function<String, Packed> parts);
+
+    /** Returns the part that has its questions. Before version 3 there were none. */
+    default Optional<Packed> contents(Function<String, Packed> parts) {
+        return Optional.empty();
+    }
 
     /** Tells whether another record under this id is of the same check. Only version 1 has ids that do not say so. */
     default boolean checksSameAs(StoredJob other) {
@@ -46,6 +52,11 @@ sealed interface StoredJob {
     }
 
     record Current(JobRecord job, List<String> digests) implements StoredJob {
+        @Override
+        public Optional<Packed> contents(Function<String, Packed> parts) {
+            return digests.stream().findFirst().map(parts);
+        }
+
         @Override
         public PackedSources sources(Function<String, Packed> parts) {
             return new PackedSources(

@@ -290,6 +290,7 @@ public final class ClientRequestHandler {
                 job.owner(),
                 job.submittedMillis(),
                 ledger.isQuery(job),
+                ledger.contents(job).orElse(null),
                 end == null ? open : end.status(),
                 progress.orElse(Progress.NONE),
                 end,

@@ -7,11 +7,14 @@ import org.reachline.check.Undecided;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.cluster.protocol.JobOutline;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.model.task.Progress;
 
 /**
  * A job at one moment, with its large parts still packed.
  *
+ * @param contents the first part of its sources, which has its questions; null if its release knew none
  * @param end is null until the job's result is durable
  */
 public record JobView(
@@ -20,6 +23,7 @@ public record JobView(
         String owner,
         long submittedMillis,
         boolean query,
+        @Nullable Packed contents,
         Status status,
         Progress progress,
         @Nullable EndRecord end,
@@ -30,6 +34,7 @@ public record JobView(
     long roughBytes() {
         return FIXED_BYTES
                 + (long) MOST_BYTES_A_CHARACTER * (model.length() + owner.length())
+                + (contents == null ? 0 : Math.max(contents.size(), contents.plainSize()))
                 + (end == null ? 0 : end.verdicts().size());
     }
 
@@ -39,6 +44,7 @@ public record JobView(
                 id,
                 model,
                 owner,
+                contents == null ? null : PackedSources.questionsIn(contents),
                 status,
                 submittedMillis,
                 end == null ? 0 : end.endedMillis(),

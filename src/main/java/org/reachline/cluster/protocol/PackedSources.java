@@ -120,11 +120,22 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
 
     /** Whether they are those of a query. Needs the first part. */
     public boolean holdQuery() {
+        Questions questions = parts.stream()
+                .findFirst()
+                .map(SourcePart::content)
+                .map(PackedSources::questionsIn)
+                .orElse(Questions.NONE);
+        return questions.query() != null;
+    }
+
+    /** Returns what the first part says is asked of the model, if anything. */
+    public static @Nullable Questions questionsIn(Packed firstPart) {
         try {
-            Questions questions = contents().questions();
-            return questions != null && questions.query() != null;
+            return firstPart.plainSize() > MAX_PLAIN_BYTES
+                    ? null
+                    : firstPart.unpack(Contents.class).questions();
         } catch (RuntimeException _) {
-            return false; // Such a job is invalid.
+            return null; // Such a job is invalid.
         }
     }
 

@@ -82,9 +82,7 @@ final class ApiErrors {
         context.res().resetBuffer();
         context.res().setContentLengthLong(-1);
         if (status == HttpStatus.UNAUTHORIZED) {
-            context.header(
-                    HttpHeader.WWW_AUTHENTICATE.asString(),
-                    "Basic realm=\"Reachline: any user, your token or the cluster's secret as password\"");
+            context.header(HttpHeader.WWW_AUTHENTICATE.asString(), Gate.challengeFor(context));
         }
         String message = status == HttpStatus.INTERNAL_SERVER_ERROR
                 ? INTERNAL

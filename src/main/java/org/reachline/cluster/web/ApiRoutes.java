@@ -11,6 +11,7 @@ import io.javalin.http.NotFoundResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,7 +28,9 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.model.Model;
+import org.reachline.model.language.Edits;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.platform.memory.JobBudget;
@@ -62,6 +65,7 @@ final class ApiRoutes {
         get(routes, JOB + "/other-ending", List.of("number"), this::otherEnding);
         routes.post(JOB + "/cancel", taking(List.of(), this::cancel));
         get(routes, JOB + "/sources", List.of(), this::sources);
+        get(routes, JOB + "/edits", List.of(), this::edits);
         get(routes, JOB + "/timeline", List.of("counterexample", "finding"), this::timeline);
         get(
                 routes,
@@ -164,6 +168,29 @@ final class ApiRoutes {
             }
             share.keepOnly(ReplyRooms.bytesOfTimeline(model, found));
             Replies.sendLarge(context, json -> Timeline.write(model, found, json));
+        }
+    }
+
+    /** It reads two models, and so takes its turn with the timelines. */
+    private void edits(Context context, QueryParameters none) throws IOException {
+        try (TransferRoom.Share share = rooms.timelines().reserve(context, ReplyRooms.TIMELINE_BYTES)) {
+            Sources sources = sourcesOf(context);
+            if (sources.against() == null) {
+                throw new NotFoundResponse("the job has no old model");
+            }
+            Edits edits;
+            try {
+                edits = new JobBudget()
+                        .call(() -> Edits.allBetween(
+                                ModelReader.definitions(OldModel.of(sources)), ModelReader.definitions(sources)));
+            } catch (ModelException invalid) {
+                throw new NotFoundResponse("the models cannot be compared: " + invalid.getMessage());
+            }
+            share.keepOnly(ReplyRooms.PAGE_BYTES
+                    + edits.descriptions().stream()
+                            .mapToLong(line -> (long) Character.BYTES * line.length())
+                            .sum());
+            Replies.sendLarge(context, json -> json.writeObject(Map.of("edits", edits.descriptions())));
         }
     }
 

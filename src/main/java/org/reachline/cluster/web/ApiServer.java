@@ -39,9 +39,11 @@ public final class ApiServer implements AutoCloseable {
 
     private static final List<String> SCRIPTS = List.of(
             "address",
+            "answers",
             "api",
             "counterexamples",
             "dom",
+            "edits",
             "filters",
             "job",
             "lanes",
@@ -50,6 +52,7 @@ public final class ApiServer implements AutoCloseable {
             "night",
             "nodes",
             "query",
+            "questions",
             "standing",
             "timeline",
             "verdicts");

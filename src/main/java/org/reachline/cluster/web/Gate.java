@@ -69,6 +69,16 @@ final class Gate implements Handler {
         connections.usedBy(link.socket(), caller.party());
     }
 
+    /**
+     * Says how a refused request should prove itself. Asked for a password, a browser would hold the open page's request behind a bare
+     * dialog. So a page whose password has ended is not asked, and explains that itself.
+     */
+    static String challengeFor(Context context) {
+        return context.header(PAGE_HEADER) != null && context.header(Header.AUTHORIZATION) != null
+                ? "Bearer realm=\"Reachline\""
+                : "Basic realm=\"Reachline: any user, your token or the cluster's secret as password\"";
+    }
+
     private Caller admit(Context context) {
         String presented = presentedSecret(context);
         if (credentials.accepts(presented)) {

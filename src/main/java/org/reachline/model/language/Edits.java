@@ -35,6 +35,15 @@ public record Edits(List<String> modules, List<String> descriptions) {
     private static final int LONGEST_DESCRIPTION = 400;
 
     public static Edits between(Definitions before, Definitions after) {
+        return between(before, after, MOST_DESCRIPTIONS);
+    }
+
+    /** Like {@link #between(Definitions, Definitions)}, but with every description. */
+    public static Edits allBetween(Definitions before, Definitions after) {
+        return between(before, after, Integer.MAX_VALUE);
+    }
+
+    private static Edits between(Definitions before, Definitions after, int mostDescriptions) {
         Table<String, String, String> renames = HashBasedTable.create();
         before.blocks()
                 .forEach((title, was) -> renames.putAll(
@@ -61,7 +70,7 @@ public record Edits(List<String> modules, List<String> descriptions) {
             changes.forEach(change -> lines.add(title.name() + ": " + change));
         }
         lines.addAll(changes(before.outside(), renames, after.outside()));
-        return new Edits(List.copyOf(modules), shortened(lines));
+        return new Edits(List.copyOf(modules), shortened(lines, mostDescriptions));
     }
 
     /** Pairs the names that went with those that came, if they are as many. That is a guess, which is kept if it explains more. */
@@ -113,10 +122,9 @@ public record Edits(List<String> modules, List<String> descriptions) {
                 .collect(Collectors.joining(", ", "changed " + start + ": it ", ""));
     }
 
-    private static List<String> shortened(List<String> lines) {
-        Stream<String> first =
-                lines.stream().limit(MOST_DESCRIPTIONS).map(line -> Excerpts.of(line, LONGEST_DESCRIPTION));
-        int rest = lines.size() - MOST_DESCRIPTIONS;
+    private static List<String> shortened(List<String> lines, int most) {
+        Stream<String> first = lines.stream().limit(most).map(line -> Excerpts.of(line, LONGEST_DESCRIPTION));
+        int rest = lines.size() - most;
         return Stream.concat(first, rest > 0 ? Stream.of("and " + rest + " more") : Stream.empty())
                 .toList();
     }

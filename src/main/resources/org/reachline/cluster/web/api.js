@@ -7,6 +7,16 @@ export const REFRESH_MILLIS = 2000;
 // A failure that no later try can change.
 export class PermanentError extends Error {}
 
+// The browser's token or secret no longer counts.
+export class SignedOutError extends PermanentError {
+  constructor(cause) {
+    super(`${cause}. Sign in again, with a token as the password. The cluster's operator makes tokens.`);
+  }
+}
+
+// No other site can send this header, so the server takes the browser's password with it even to cancel a job.
+const HEADERS = { "X-Reachline-Page": "1" };
+
 let lastStatus;
 
 export async function get(path, parameters = {}) {
@@ -29,20 +39,25 @@ export function jobPath(job) {
   return `jobs/${encodeURIComponent(job)}`;
 }
 
-// No other site can send this header, so the server takes the browser's password with it.
 export function cancel(job) {
-  return request(`${jobPath(job)}/cancel`, { method: "POST", headers: { "X-Reachline-Page": "1" } });
+  return request(`${jobPath(job)}/cancel`, { method: "POST" });
 }
 
 async function request(path, options) {
   // A relative address would inherit a password typed into the address bar, which fetch refuses.
   const url = `${location.origin}/api/v1/${path}`;
   const unanswered = () => Promise.reject(new Error("this member does not answer"));
-  const response = await fetch(url, { ...options, signal: AbortSignal.timeout(TIMEOUT_MILLIS) }).catch(unanswered);
+  const response = await fetch(url, {
+    ...options,
+    headers: HEADERS,
+    signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+  }).catch(unanswered);
   const text = await response.text().catch(unanswered);
+  if (response.status === 204) return null;
   if (response.ok) return JSON.parse(text, keepLargeCountsExact);
   const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
   const cause = isJson ? JSON.parse(text).error : `HTTP status ${response.status}`;
+  if (response.status === 401) throw new SignedOutError(cause);
   throw response.status < 500 && response.status !== 429 ? new PermanentError(cause) : new Error(cause);
 }
 

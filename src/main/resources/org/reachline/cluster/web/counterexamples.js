@@ -5,14 +5,17 @@ import { count, element } from "./dom.js";
 import { timeline } from "./timeline.js";
 import {
   age,
+  findingLinks,
   findingName,
-  judge,
+  judgeOfResult,
   ofWholeModel,
   propertyFailures,
   someNames,
   undecidedName,
   urgency,
 } from "./verdicts.js";
+
+const MOST_LINKS = 12;
 
 // Shows what the address asks for, or says why not. Only an address that asks for nothing gets the first finding.
 export function counterexamples(job, result, asked) {
@@ -25,9 +28,10 @@ export function counterexamples(job, result, asked) {
     options,
   );
   const section = element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
-  const say = (text) => stage.replaceChildren(element("p", { id: "remark" }, text));
+  const say = (...text) => stage.replaceChildren(element("p", { id: "remark" }, ...text));
 
   async function show(finding, step) {
+    prompt.remove();
     choice.value = finding;
     remember(jobAddress(job, { finding, step }));
     const trace = findings.get(finding);
@@ -51,19 +55,20 @@ export function counterexamples(job, result, asked) {
     }
   }
 
-  choice.selectedIndex = -1;
+  // It stands only until a counterexample is shown.
+  const prompt = element("option", { value: "", disabled: true, selected: true }, "Choose one");
+  choice.prepend(prompt);
   if (asked.finding !== undefined) {
     const finding = findings.has(asked.finding) ? asked.finding : firstOfRule(asked.finding, findings, result);
     if (finding) show(finding, asked.step);
     else say(`This revision has no finding called ${asked.finding}.`);
   } else if (asked.configuration !== undefined) {
     const row = result.configurations?.find(({ name }) => name === asked.configuration);
-    const failures = propertyFailures(result).map((failure) => failure.finding);
-    const { finding, words } = row ? judge(row, failures, result.against, result.undecided?.map(undecidedName)) : {};
+    const { finding, words } = row ? judgeOfResult(result)(row) : {};
     if (finding) show(finding);
-    else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. ${besides(failures, result)}`);
+    else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. `, ...besides(job, result));
     else say(`This revision has no verdict on a configuration called ${asked.configuration}.`);
-  } else if (findings.size && [...findings.keys()].some((name) => urgency(name, result.against))) {
+  } else if (findings.size) {
     show(options[0].value);
   }
   return section;
@@ -75,10 +80,14 @@ function firstOfRule(rule, findings, result) {
   return [...findings].find(([name, trace]) => (properties.get(name) ?? trace.property ?? trace.kind) === rule)?.[0];
 }
 
-function besides(failures, { configurations, undecided = [] }) {
-  const whole = ofWholeModel(failures, configurations);
-  const found = whole.length ? `But the model as a whole fails ${someNames(whole)}.` : "Nothing was found in it.";
-  return undecided.length ? `${found} Left undecided: ${someNames(undecided.map(undecidedName))}.` : found;
+function besides(job, result) {
+  const failures = propertyFailures(result).map(({ finding }) => finding);
+  const whole = ofWholeModel(failures, result.configurations);
+  const open = result.undecided?.map(undecidedName) ?? [];
+  return [
+    ...(whole.length ? ["See how it fails: ", findingLinks(job, whole, MOST_LINKS)] : ["Nothing was found in it."]),
+    open.length ? ` Left undecided: ${someNames(open)}.` : "",
+  ];
 }
 
 // Returns all counterexamples in the order in which the API counts them, with the paths to planned ends.

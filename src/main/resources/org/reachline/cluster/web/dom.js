@@ -22,6 +22,10 @@ export function redraw(container, ...children) {
   if (focused) (twins()[position] ?? twins()[0])?.focus({ preventScroll: true });
 }
 
+export function setTitle(subject) {
+  document.title = `${subject} – Reachline`;
+}
+
 export function table(className, headings, rows) {
   const head = headings.map((heading) => element("th", { scope: "col" }, heading));
   const body = rows.map((cells) => element("tr", {}, cells.map(cell)));

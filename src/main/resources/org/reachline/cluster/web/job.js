@@ -2,10 +2,33 @@
 import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
-import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
+import {
+  count,
+  date,
+  duration,
+  element,
+  list,
+  number,
+  numberCell,
+  redraw,
+  rowHeading,
+  setTitle,
+  table,
+  tile,
+} from "./dom.js";
+import { editList } from "./edits.js";
 import { query } from "./query.js";
-import { growth, notSought, standing } from "./standing.js";
-import { age, findingLinks, isPending, judge, needsALook, propertyFailures, undecidedName } from "./verdicts.js";
+import { givenOptions, optionsLine } from "./questions.js";
+import { growth, isQuery, notSought } from "./standing.js";
+import {
+  age,
+  findingLinks,
+  isPending,
+  judgeOfResult,
+  needsALook,
+  propertyFailures,
+  undecidedName,
+} from "./verdicts.js";
 
 const MOST_LINKS = 12;
 
@@ -27,15 +50,15 @@ export function jobView(root, job, choice) {
   root.append(heading, pending, details);
 
   let listed;
-  let formula;
   return async () => {
     const result = await get(jobPath(job));
     if (!listed || (result.against && !listed.against)) listed = (await get("jobs", { job })).jobs[0];
-    const isQuery = listed && standing(listed) === "query";
-    if (isQuery) formula ??= (await get(`${jobPath(job)}/sources`)).questions.query;
+    const asksQuery = listed && isQuery(listed);
+    if (root.isConnected) setTitle([result.model, ...givenOptions(listed)].join(" "));
     redraw(
       heading,
       element("h1", {}, element("bdi", {}, result.model)),
+      optionsLine(listed),
       listed
         ? element(
             "p",
@@ -46,16 +69,17 @@ export function jobView(root, job, choice) {
           )
         : "",
       element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
-      isQuery ? query(formula, result) : "",
+      asksQuery ? query(listed.questions?.query ?? "", result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
       result.against ? comparison(job, result.against, listed?.judgement) : "",
       result.progress ? progress(result.progress) : "",
     );
     pending.hidden = !isPending(result);
     if (isPending(result)) return false;
-    if (isQuery) {
+    if (asksQuery) {
       const failure = propertyFailures(result).find(({ name }) => name === "query");
-      if (failure) details.replaceChildren(counterexamples(job, result, { finding: failure.finding, ...choice }));
+      const finding = choice.finding ?? failure?.finding;
+      if (finding) details.replaceChildren(counterexamples(job, result, { ...choice, finding }));
       return true;
     }
     details.replaceChildren(
@@ -98,7 +122,7 @@ function comparison(job, against, judgement) {
     ["Checks less", against.weakened?.length && list(against.weakened)],
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
     ["Grown", against.grown?.length && list(against.grown.map(growth))],
-    ["Edited", against.edits.length ? list(against.edits) : !against.error && "nothing that changes the meaning"],
+    ["Edited", against.edits.length ? editList(job, against) : !against.error && "nothing that changes the meaning"],
     ["Fixed", against.fixed.join(", ")],
     ["Unchecked", notSought(against).join(", ")],
     ["Line changed", against.line_changed?.length && findingLinks(job, against.line_changed, MOST_LINKS, "violated")],
@@ -126,6 +150,21 @@ function verdictBadge(job, { kind, words, finding }) {
 }
 
 function properties(job, result) {
+  const formerValue = ({ name, configuration }) =>
+    result.against?.grown?.find((one) => one.name === name && one.configuration === configuration)?.from;
+  const holding = (property) => {
+    const { name, configuration, value, least } = property;
+    const former = formerValue(property);
+    const words = `holds${configuration ? ` in ${configuration}` : ""}`;
+    return [
+      rowHeading(name),
+      verdictBadge(
+        job,
+        former === undefined ? { kind: "ok", words } : { kind: "violated", words: `${words}, but has grown` },
+      ),
+      [valueWords(value, former), least !== undefined && `least ${least}`].filter(Boolean).join(", "),
+    ];
+  };
   const failed = (failure) => {
     const { name, finding, configuration, value } = failure;
     const kind = needsALook(finding, result.against) ? "deadlock" : "known";
@@ -133,20 +172,19 @@ function properties(job, result) {
     return [
       rowHeading(name),
       verdictBadge(job, { kind, words, finding }),
-      element("span", {}, warning(failure), value === undefined ? "" : ` (value ${value})`),
+      element("span", {}, warning(failure), value === undefined ? "" : ` (${valueWords(value, formerValue(failure))})`),
     ];
   };
   const rows = [
     ...propertyFailures(result).map(failed),
-    ...result.properties
-      .filter(({ holds }) => holds)
-      .map(({ name, configuration, value, least }) => [
-        rowHeading(name),
-        verdictBadge(job, { kind: "ok", words: `holds${configuration ? ` in ${configuration}` : ""}` }),
-        [value !== undefined && `value ${value}`, least !== undefined && `least ${least}`].filter(Boolean).join(", "),
-      ]),
+    ...result.properties.filter(({ holds }) => holds).map(holding),
   ];
   return table("properties", ["Property", "Verdict", ""], rows);
+}
+
+function valueWords(value, former) {
+  if (former === undefined) return value === undefined ? "" : `value ${value}`;
+  return `${value === undefined ? "no bound" : `value ${value}`}, was ${former}`;
 }
 
 function undecided(job, result) {
@@ -159,10 +197,10 @@ function undecided(job, result) {
 }
 
 function configurations(job, result) {
-  const failures = propertyFailures(result).map((failure) => failure.finding);
+  const judge = judgeOfResult(result);
   const rows = result.configurations.map((row) => [
     rowHeading(row.name),
-    verdictBadge(job, judge(row, failures, result.against, result.undecided?.map(undecidedName))),
+    verdictBadge(job, judge(row)),
     numberCell(row.states),
     numberCell(row.edges),
     { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source,

@@ -30,6 +30,17 @@ export function lanes(moments, suspects, { current, firstRepeated }, go) {
   return table("timeline", ["Module", ...headings], rows);
 }
 
+// Drops the steps that are furthest from the current one until the others fit their box, so that none is cut.
+export function fitColumns(box) {
+  const rows = [...box.querySelectorAll("tr")];
+  const steps = () => rows[0].cells.length - 1;
+  while (box.scrollWidth > box.clientWidth && steps() > 1 && box.querySelector(".current")) {
+    const current = box.querySelector(".current").cellIndex;
+    const furthest = current - 1 > steps() - current ? 1 : steps();
+    for (const row of rows) row.deleteCell(furthest);
+  }
+}
+
 // The columns stay between two switches, since the modules on the other side are different ones.
 function stepsAround(moments, current) {
   let first = current;

@@ -1,8 +1,8 @@
 // Shows the view that the address names, and keeps it current.
 // A view fills a root element, and returns a function that refreshes it and says whether it is now final.
 import { currentAddress } from "./address.js";
-import { get, otherMembers, PermanentError, REFRESH_MILLIS } from "./api.js";
-import { element, redraw } from "./dom.js";
+import { get, otherMembers, PermanentError, REFRESH_MILLIS, SignedOutError } from "./api.js";
+import { element, redraw, setTitle } from "./dom.js";
 import { jobView } from "./job.js";
 import { nightView } from "./night.js";
 import { nodesView } from "./nodes.js";
@@ -31,15 +31,15 @@ async function show() {
     root.classList.toggle("stale", Boolean(trouble));
   };
   report("");
-  for (let refresh, final = false; root.isConnected && !final; ) {
+  for (let refresh, failed = false; root.isConnected && !failed; ) {
     let trouble = "";
     const overdue = setTimeout(() => report("the cluster has not answered yet"), STALE_MILLIS);
     try {
       refresh ??= open(root);
-      final = !document.hidden && (await refresh());
+      if (!document.hidden && (await refresh())) refresh = watchMember;
     } catch (failure) {
-      final = failure instanceof PermanentError || failure instanceof URIError;
-      if (final) root.replaceChildren(...nothingHere(failure));
+      failed = failure instanceof PermanentError || failure instanceof URIError;
+      if (failed) explain(root, failure);
       else trouble = failure.message;
     }
     clearTimeout(overdue);
@@ -48,16 +48,28 @@ async function show() {
   }
 }
 
+// A final view still needs its member, for the counterexamples that it has not loaded yet.
+async function watchMember() {
+  await get("alive");
+}
+
 function samePageAt(member) {
   return element("a", { href: `${location.protocol}//${member}/${location.hash}` }, `Try ${member}`);
 }
 
-function nothingHere(failure) {
-  return [
-    element("h1", {}, "Nothing to show"),
+function explain(root, failure) {
+  if (!root.isConnected) return;
+  const signedOut = failure instanceof SignedOutError;
+  const title = signedOut ? "Signed out" : "Nothing to show";
+  setTitle(title);
+  root.replaceChildren(
+    element("h1", {}, title),
     element("p", { id: "missing" }, failure instanceof URIError ? "The address is malformed." : failure.message),
-    element("a", { href: "#/" }, "All revisions"),
-  ];
+    // The browser asks for a password when the page itself is refused.
+    signedOut
+      ? element("button", { id: "sign-in", onclick: () => location.reload() }, "Sign in again")
+      : element("a", { href: "#/" }, "All revisions"),
+  );
 }
 
 addEventListener("hashchange", show);

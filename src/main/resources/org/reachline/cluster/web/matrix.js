@@ -1,13 +1,14 @@
 // A row for each revision, and a mark for its verdict in each configuration.
 import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
-import { hasFindings, leavesUndecided, standing } from "./standing.js";
-import { findingLinks, isPending, judge, needsALook, ofWholeModel, VERDICTS } from "./verdicts.js";
+import { optionsLine } from "./questions.js";
+import { allFindings, hasFindings, isQuery, leavesUndecided, standing } from "./standing.js";
+import { findingLinks, isPending, judgeOfListed, needsALook, ofWholeModel, VERDICTS } from "./verdicts.js";
 
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
 const MOST_LINKS = 3;
-const WORST_FIRST = ["deadlock", "violated", "property", "undecided", "known", "ok", "unentered"];
+const WORST_FIRST = ["deadlock", "violated", "property", "whole", "undecided", "known", "ok", "unentered"];
 
 export function legend() {
   const entries = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
@@ -16,11 +17,10 @@ export function legend() {
   return element("div", { className: "controls" }, entries);
 }
 
-export function revisionLink(job) {
-  return element(
-    "a",
-    { href: jobAddress(job.job), className: "name", title: job.model },
-    element("bdi", {}, job.model),
+export function revisionHeading(job) {
+  return rowHeading(
+    element("a", { href: jobAddress(job.job), className: "name", title: job.model }, element("bdi", {}, job.model)),
+    optionsLine(job),
   );
 }
 
@@ -37,7 +37,8 @@ export function matrix(jobs) {
 // The configurations that most revisions have get columns. The others follow at the end of their own rows.
 function columns(jobs) {
   const counts = new Map();
-  for (const { name } of jobs.flatMap((job) => job.verdicts)) counts.set(name, (counts.get(name) ?? 0) + 1);
+  for (const { name } of jobs.flatMap((job) => (isQuery(job) ? [] : job.verdicts)))
+    counts.set(name, (counts.get(name) ?? 0) + 1);
   const commonestFirst = [...counts.keys()].sort((a, b) => counts.get(b) - counts.get(a));
   const shared = commonestFirst.filter((name) => counts.size <= MOST_COLUMNS || counts.get(name) > 1);
   return new Set(shared.slice(0, MOST_COLUMNS));
@@ -46,20 +47,22 @@ function columns(jobs) {
 function row(job, names) {
   const verdicts = new Map(job.verdicts.map((verdict) => [verdict.name, verdict]));
   const states = job.verdicts.reduce((sum, verdict) => sum + BigInt(verdict.states), 0n);
-  const cells = job.verdicts.some(({ name }) => names.has(name))
-    ? [...names].map((name) =>
-        element("td", { className: "verdict" }, verdicts.has(name) ? mark(job, verdicts.get(name)) : ""),
-      )
-    : [];
+  const judge = judgeOfListed(job);
+  const cells =
+    !isQuery(job) && job.verdicts.some(({ name }) => names.has(name))
+      ? [...names].map((name) =>
+          element("td", { className: "verdict" }, verdicts.has(name) ? mark(job, verdicts.get(name), judge) : ""),
+        )
+      : [];
   return [
-    rowHeading(revisionLink(job)),
+    revisionHeading(job),
     status(job),
     element("bdi", {}, job.owner),
     date(job.submitted_millis),
     numberCell(isPending(job) ? job.progress.states : states || null),
     element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
     ...cells,
-    element("td", { colSpan: 1 + names.size - cells.length }, others(job, names)),
+    element("td", { colSpan: 1 + names.size - cells.length }, isQuery(job) ? asked(job) : others(job, names, judge)),
   ];
 }
 
@@ -69,7 +72,7 @@ function status(job) {
     case "unanswered":
       return badge("violated", job.status);
     case "query":
-      return badge("unentered", job.status === "complete" ? "query" : `query, ${job.status}`);
+      return job.status === "complete" ? badge("unentered", "query") : badge("violated", `query, ${job.status}`);
     case "cancelled":
       return badge("violated", "cancelled");
     case "undecided":
@@ -80,7 +83,7 @@ function status(job) {
       return badge("violated", job.status === "stopped" ? "stopped, unsure" : "unsure");
     case "warned":
       if (job.against.error) return badge("violated", "no old verdict");
-      return badge("violated", job.against.new_warnings.length ? "new warnings" : "grown values");
+      return badge("violated", remarks(job.against));
     case "uncompared":
       return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
     case "fine":
@@ -90,8 +93,30 @@ function status(job) {
   }
 }
 
-function others(job, names) {
-  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.findings, job.against, job.undecided).kind);
+function remarks({ new_warnings = [], grown = [] }) {
+  return [new_warnings.length && "new warnings", grown.length && "grown values"].filter(Boolean).join(", ");
+}
+
+// A query is no check, so it has no marks. What its search has met on the way is still named.
+function asked(job) {
+  const { words, mood } = job.answer ?? { words: job.status === "complete" ? "…" : "", mood: "" };
+  const formula = job.questions?.query ?? "";
+  const met = allFindings(job).filter((finding) => finding !== "query");
+  return element(
+    "span",
+    { className: "others asked" },
+    element("code", { title: formula }, formula),
+    element(
+      "a",
+      { className: `badge answer ${mood}`, href: jobAddress(job.job) },
+      words || (isPending(job) ? "" : "no answer"),
+    ),
+    met.length ? ["also found:", findingLinks(job.job, met, MOST_LINKS)] : "",
+  );
+}
+
+function others(job, names, judge) {
+  const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict).kind);
   const rest = job.verdicts.filter(({ name }) => !names.has(name)).sort((a, b) => rank(a) - rank(b));
   const fresh = job.findings.filter((finding) => needsALook(finding, job.against));
   const known = ofWholeModel(job.findings, job.verdicts).filter((finding) => !needsALook(finding, job.against));
@@ -108,13 +133,13 @@ function others(job, names) {
         )
       : "",
     rest.length ? `${count(rest.length, "other configuration")}:` : "",
-    rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict)),
+    rest.slice(0, MOST_OTHER_MARKS).map((verdict) => mark(job, verdict, judge)),
     rest.length > MOST_OTHER_MARKS ? ` and ${number(rest.length - MOST_OTHER_MARKS)} more` : "",
   );
 }
 
-function mark(job, verdict) {
-  const { kind, sign, words, finding } = judge(verdict, job.findings, job.against, job.undecided);
+function mark(job, verdict, judge) {
+  const { kind, sign, words, finding } = judge(verdict);
   const title = `${verdict.name}: ${words}, ${count(verdict.states, "state")}`;
   const href = jobAddress(job.job, finding ? { finding } : { configuration: verdict.name });
   // The keyboard reaches the same links on the revision's page, without passing thousands of marks.

@@ -1,10 +1,11 @@
 // The night at a glance: how far it has come, who broke what, and every revision's verdicts.
 import { address, jobAddress, remember } from "./address.js";
+import { answerLoader } from "./answers.js";
 import { get } from "./api.js";
-import { count, element, number, redraw, rowHeading, table, tile } from "./dom.js";
+import { count, element, number, redraw, setTitle, table, tile } from "./dom.js";
 import { filterControls, findJobs } from "./filters.js";
-import { legend, matrix, revisionLink } from "./matrix.js";
-import { leavesUndecided, reason, standing } from "./standing.js";
+import { legend, matrix, revisionHeading } from "./matrix.js";
+import { allFindings, leavesUndecided, reason, standing } from "./standing.js";
 import { findingLinks, isPending, someNames } from "./verdicts.js";
 
 const MOST_LINKS = 3;
@@ -15,6 +16,7 @@ const REST_FACTOR = 4;
 export function nightView(root, filters) {
   const summary = element("section");
   const broken = troubleList("What broke", "news", "New findings");
+  const failing = troubleList("With findings, not compared", "failing", "Findings");
   const unsure = troubleList("To look into", "doubts", "Why");
   const errors = troubleList("Without a verdict", "errors", "Error");
   const open = troubleList("Undecided", "open", "What");
@@ -22,6 +24,7 @@ export function nightView(root, filters) {
   const pages = element("p", { className: "controls" });
   const owners = element("datalist", { id: "owners" });
   const knownOwners = new Set();
+  const addAnswers = answerLoader();
   let restUntil = 0;
   const controls = filterControls(filters, owners, (name, value) => {
     filters = { ...filters, [name]: value, after: "" };
@@ -33,6 +36,7 @@ export function nightView(root, filters) {
     controls,
     summary,
     broken.node,
+    failing.node,
     errors.node,
     open.node,
     unsure.node,
@@ -47,7 +51,9 @@ export function nightView(root, filters) {
     const started = performance.now();
     const stillWanted = () => asked === filters && root.isConnected;
     const [{ jobs, next }, status] = await Promise.all([findJobs(asked, stillWanted), get("status")]);
+    await addAnswers(jobs);
     if (!stillWanted()) return;
+    setTitle(["Night", filters.owner, filters.model].filter(Boolean).join(", "));
     restUntil = asked.attention ? performance.now() + REST_FACTOR * (performance.now() - started) : 0;
     const filtered = Object.values(filters).some(Boolean);
     for (const job of jobs) knownOwners.add(job.owner);
@@ -58,6 +64,7 @@ export function nightView(root, filters) {
     redraw(summary, progress(jobs, status, Boolean(asked.after), next !== null));
     const having = (...standings) => jobs.filter((job) => standings.includes(standing(job)));
     broken.show(having("new"), (job) => findingLinks(job.job, job.against.new, MOST_LINKS));
+    failing.show(having("uncompared"), (job) => findingLinks(job.job, allFindings(job), MOST_LINKS));
     const lacking = (job) => [
       element("a", { href: jobAddress(job.job) }, lack(job)),
       findingLinks(job.job, job.against?.new ?? [], MOST_LINKS),
@@ -104,7 +111,7 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
       ifAny("cancelled", "cancelled", "violated"),
       ifAny("unsure", "unsure", "violated"),
       ifAny("warned", "with new warnings, grown values or no old verdict", "violated"),
-      compared ? ifAny("uncompared", "with findings, not compared", "known") : "",
+      compared ? ifAny("uncompared", "with findings, not compared", "deadlock") : "",
       tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
       ifAny("query", "from a query", ""),
       tile(number(total("running")), "running"),
@@ -127,12 +134,13 @@ function troubleList(title, className, column) {
     node.hidden = !jobs.length;
     heading.textContent = `${title}: ${count(jobs.length, "revision")}`;
     const rows = jobs.map((job) => [
-      rowHeading(revisionLink(job)),
+      revisionHeading(job),
       element("bdi", {}, job.owner),
       describe(job),
       job.against?.modules.join(", ") || job.against?.edits[0],
     ]);
-    redraw(box, jobs.length ? table(className, ["Revision", "Owner", column, "Edited"], rows) : "");
+    const headings = ["Revision", "Owner", column, jobs.some((job) => job.against) ? "Edited" : ""];
+    redraw(box, jobs.length ? table(className, headings, rows) : "");
   }
   return { node, show };
 }

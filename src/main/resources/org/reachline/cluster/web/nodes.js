@@ -1,11 +1,12 @@
 // The nodes and their load.
 import { get } from "./api.js";
-import { date, element, number, redraw, rowHeading, table, tile } from "./dom.js";
+import { date, element, number, redraw, rowHeading, setTitle, table, tile } from "./dom.js";
 
 export function nodesView(root) {
   const tiles = element("div", { className: "tiles" });
   const grid = element("div", { className: "scroll" });
   root.append(element("h1", {}, "Nodes"), tiles, grid);
+  setTitle("Nodes");
   let previous = null;
 
   return async () => {

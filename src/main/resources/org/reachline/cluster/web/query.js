@@ -6,7 +6,7 @@ import { propertyFailures, undecidedName } from "./verdicts.js";
 const QUOTED_OR_COMMENT = /"[^"]*"|#[^\n\v\f\r\u0085\u2028\u2029]*/g;
 
 export function query(formula, result) {
-  const answer = result.properties?.find(({ name }) => name === "query");
+  const answer = answerTo(formula, result);
   const doubts = doubtsOn(result);
   return element(
     "div",
@@ -16,11 +16,20 @@ export function query(formula, result) {
       {},
       "Query ",
       element("code", {}, formula),
-      answer ? `: ${wording(formula, answer, result.states)}${doubts.length ? ", but that is undecided" : ""}` : "",
+      answer.words && `: ${answer.words}`,
       ". It is no check of the model.",
     ),
     doubts.length ? list(doubts.map((doubt) => element("span", { className: "doubt violated" }, doubt))) : "",
   );
+}
+
+// Returns the answer in words, which are empty if there is none, and the class that colours it.
+export function answerTo(formula, result) {
+  const answer = result.properties?.find(({ name }) => name === "query");
+  if (!answer) return { words: "", mood: "violated" };
+  const words = wording(formula, answer, result.states);
+  if (doubtsOn(result).length) return { words: `${words}, but that is undecided`, mood: "violated" };
+  return { words, mood: answer.holds ? "" : "deadlock" };
 }
 
 // The value of a "leads to" is a time, a "live" has none, and that of any other formula is a count.

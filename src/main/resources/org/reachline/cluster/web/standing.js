@@ -7,8 +7,9 @@ export const OF_QUERY = "properties (the job is a query)";
 // Every job has exactly one of these.
 export function standing(job) {
   const { status, against, judgement } = job;
-  if (job.undecided?.includes(OF_QUERY)) return "query";
-  if (isPending(job) || status === "cancelled") return status;
+  if (isPending(job)) return status;
+  if (isQuery(job)) return "query";
+  if (status === "cancelled") return status;
   if (status !== "complete" && status !== "stopped") return "unanswered";
   if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
   if (job.undecided?.length && !against?.new.length) return "undecided";
@@ -17,23 +18,31 @@ export function standing(job) {
   return judgement.reason ? "warned" : "fine";
 }
 
+export function isQuery(job) {
+  return Boolean(job.undecided?.includes(OF_QUERY));
+}
+
 // Holds also for a revision whose findings give it another standing.
 export function leavesUndecided(job) {
-  return job.undecided?.length > 0 && standing(job) !== "query";
+  return job.undecided?.length > 0 && !isQuery(job);
+}
+
+export function allFindings(job) {
+  return [...job.verdicts.flatMap((verdict) => findingsIn(verdict, [])).map(({ finding }) => finding), ...job.findings];
 }
 
 export function hasFindings(job) {
-  return job.findings.length > 0 || job.verdicts.some((verdict) => findingsIn(verdict, []).length > 0);
+  return allFindings(job).length > 0;
 }
 
 export function needsAttention(job) {
   return !isPending(job) && !["fine", "query"].includes(standing(job));
 }
 
-// Says why a compared job is worth a look, with the first of the details.
+// Says why a compared job is worth a look, with the first detail of each kind.
 export function reason({ judgement, against: { weakened = [], new_warnings = [], grown = [] } }) {
-  const [first] = [...weakened, ...new_warnings.map(({ message }) => message), ...grown.map(growth)];
-  return first ? `${judgement.reason}; ${first}` : judgement.reason;
+  const kinds = [weakened, grown.map(growth), new_warnings.map(({ message }) => message)];
+  return [judgement.reason, ...kinds.flatMap((details) => details.slice(0, 1))].join("; ");
 }
 
 export function growth({ name, configuration, from, to = "no bound" }) {

@@ -1,6 +1,6 @@
 // Steps through a counterexample, with its cause beside the buttons.
 import { element, list, number } from "./dom.js";
-import { lanes } from "./lanes.js";
+import { fitColumns, lanes } from "./lanes.js";
 
 const MOST_SUSPECTS = 3;
 const MOST_REASONS = 2;
@@ -38,11 +38,7 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
     jump.value = switched ? current : "";
     caption.textContent = `Step ${number(current)} of ${number(last)}, time ${number(time)}${configuration && `, in ${configuration}`}: ${action}`;
     grid.replaceChildren(lanes(moments, suspects, { current, firstRepeated }, go));
-    // Only once the table is laid out can the current step be brought beside the names.
-    requestAnimationFrame(() => {
-      const edge = grid.querySelector(".current")?.getBoundingClientRect().right ?? 0;
-      grid.scrollLeft += edge - grid.getBoundingClientRect().left - grid.clientWidth;
-    });
+    fitColumns(grid);
   }
 
   function go(wanted) {
@@ -51,6 +47,13 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
   }
 
   draw(/^\d+$/.test(firstStep) ? Number(firstStep) : last);
+  // How many steps fit is known only once the box is laid out, and changes with the window.
+  let drawnWidth = 0;
+  new ResizeObserver(() => {
+    if (grid.offsetWidth === drawnWidth) return;
+    drawnWidth = grid.offsetWidth;
+    requestAnimationFrame(() => draw(slider.valueAsNumber));
+  }).observe(grid);
   const controls = element(
     "div",
     { className: "controls" },

@@ -9,6 +9,7 @@ export const VERDICTS = {
   deadlock: { sign: "D", words: "deadlock" },
   violated: { sign: "I", words: "invariant violated" },
   property: { sign: "P", words: "property fails" },
+  whole: { sign: "M", words: "the model as a whole fails" },
   undecided: { sign: "?", words: "undecided" },
   known: { sign: "D", words: "known from the old model" },
   unentered: { sign: "·", words: "never entered" },
@@ -98,15 +99,37 @@ export function someNames(names) {
   return names.slice(0, MOST_NAMES).join(", ") + (more > 0 ? ` and ${number(more)} more` : "");
 }
 
-// Returns how to show a configuration, and the finding that it leads to: a new one if there is one.
-export function judge(configuration, failures, against, undecided = []) {
-  const all = findingsIn(configuration, failures);
-  if (!all.length && undecided.some((name) => bearsOn(name, configuration)))
-    return { kind: "undecided", ...VERDICTS.undecided };
-  if (!all.length) {
-    const kind = configuration.states > 0 ? "ok" : "unentered";
-    return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };
+// Returns a function that says how to show a configuration of a listed job, and the finding that it leads to.
+export function judgeOfListed({ findings, verdicts, against, undecided = [] }) {
+  const context = { failures: findings, whole: ofWholeModel(findings, verdicts), against, undecided };
+  return (configuration) => judge(configuration, context);
+}
+
+export function judgeOfResult(result) {
+  return judgeOfListed({
+    findings: propertyFailures(result).map(({ finding }) => finding),
+    verdicts: result.configurations ?? [],
+    against: result.against,
+    undecided: result.undecided?.map(undecidedName),
+  });
+}
+
+// A property of the whole model may fail in any configuration that is entered, so none of them is then ok.
+function judgeWithoutFindings(configuration, { whole, against, undecided }) {
+  if (undecided.some((name) => bearsOn(name, configuration))) return { kind: "undecided", ...VERDICTS.undecided };
+  if (configuration.states > 0 && whole.length) {
+    const kind = whole.some((finding) => needsALook(finding, against)) ? "whole" : "known";
+    return { kind, sign: VERDICTS.whole.sign, words: `${VERDICTS.whole.words} ${someNames(whole)}` };
   }
+  const kind = configuration.states > 0 ? "ok" : "unentered";
+  return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };
+}
+
+// Of several findings, it leads to a new one if there is one.
+function judge(configuration, context) {
+  const { failures, against } = context;
+  const all = findingsIn(configuration, failures);
+  if (!all.length) return judgeWithoutFindings(configuration, context);
   all.sort((a, b) => urgency(b.finding, against) - urgency(a.finding, against));
   const { kind, finding } = all[0];
   const words = [...new Set(all.map((one) => age(one.finding, against)))]

@@ -158,7 +158,14 @@ final class FakeJobs implements JobService {
                 submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
         EndRecord end =
                 new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0, JudgingRules.CURRENT);
-        return new JobView(job, result.model(), owner, 0, query, result.status(), Progress.NONE, end, List.of())
+        Packed contents = submissions.containsKey(job)
+                ? PackedSources.of(submissions.get(job).sources())
+                        .parts()
+                        .getFirst()
+                        .content()
+                : null;
+        return new JobView(
+                        job, result.model(), owner, 0, query, contents, result.status(), Progress.NONE, end, List.of())
                 .summary();
     }
 

@@ -2,20 +2,15 @@ package org.reachline.cluster.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,8 +23,6 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
@@ -75,11 +68,6 @@ class WebPageTest {
 
     @BeforeAll
     static void start(@TempDir Path data) throws IOException {
-        Optional<File> driver = Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .map(folder -> new File(folder, "chromedriver"))
-                .filter(File::canExecute)
-                .findFirst();
-        assumeTrue(driver.isPresent() || System.getenv("CI") != null, "chromedriver is not on the PATH");
         try (LocalChecker checker = new LocalChecker(data, 1, 1 << 28)) {
             add(checker, "pusher", MARKUP + ".tnces", Models.PUSHER);
             add(checker, "revised", "r1/main.tnces", Models.PUSHER.replace("connect cyl.home -> ctl.home", ""));
@@ -101,24 +89,7 @@ class WebPageTest {
                 CREDENTIALS,
                 new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
                 true);
-        ChromeOptions options = new ChromeOptions()
-                .addArguments(
-                        "--headless",
-                        "--disable-gpu",
-                        "--disable-quic",
-                        "--disable-background-networking",
-                        "--disable-component-update",
-                        "--disable-dev-shm-usage");
-        options.setAcceptInsecureCerts(true);
-        if (System.getProperty("user.name").equals("root")) {
-            options.addArguments("--no-sandbox");
-        }
-        browser = new ChromeDriver(
-                new ChromeDriverService.Builder()
-                        .usingDriverExecutable(driver.orElseThrow())
-                        .build(),
-                options);
-        browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
+        browser = Chromium.start();
     }
 
     @BeforeEach
@@ -126,7 +97,7 @@ class WebPageTest {
         JOBS.results.keySet().retainAll(STANDING_JOBS);
         JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
         JOBS.beforeSpec = () -> {};
-        resize(1400);
+        Chromium.resize(browser, 1400);
     }
 
     @AfterAll
@@ -371,7 +342,7 @@ class WebPageTest {
 
     @Test
     void onAPhoneNamesStayBesideTheMarksAndTheCurrentStep() {
-        resize(420);
+        Chromium.resize(browser, 420);
         open("/");
         browser.executeScript("arguments[0].scrollIntoView({inline: 'end'})", find(".matrix .mark.deadlock"));
         assertInView(".matrix tbody th", ".matrix .mark.deadlock");
@@ -530,7 +501,7 @@ class WebPageTest {
         open("/#/?model=job.tnces");
 
         assertThat(find(".tiles").getText()).contains("0\nok", "1\nfrom a query");
-        assertThat(find(".matrix tbody .mark").getText()).isEqualTo("?");
+        assertThat(find(".matrix tbody tr:not(:has(.mark, .ok))").getText()).contains("lamp.lit", "1 of 1 state");
     }
 
     @Test
@@ -739,12 +710,6 @@ class WebPageTest {
                     .formatted(index, index == 125 ? "invariant x : not l.a" : "", index, index, (index + 1) % 130));
         }
         return text.toString();
-    }
-
-    private static void resize(int width) {
-        browser.executeCdpCommand(
-                "Emulation.setDeviceMetricsOverride",
-                Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
     }
 
     private static void assertInView(String name, String beside) {

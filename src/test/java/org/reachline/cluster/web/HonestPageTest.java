@@ -1,0 +1,237 @@
+package org.reachline.cluster.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.Token;
+import org.reachline.cluster.export.GraphService;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Credentials;
+import org.reachline.testing.Comparisons;
+import org.reachline.testing.Models;
+
+/** The page shows nothing as fine that is not, and leads on from each trouble. Each test has a server of its own. */
+class HonestPageTest {
+    private static final Credentials CREDENTIALS = Credentials.generate();
+    private static final String PRESS = """
+            constant stroke = 3
+            module Press { place up = 1, down  transition go : up[1, inf] -> down  transition back : down[stroke, inf] -> up }
+            configuration Cell { instance press : Press  property reply : press.go leads to press.back within 40 }
+            """;
+
+    private static ChromeDriver browser;
+
+    private final FakeJobs jobs = new FakeJobs();
+    private ApiServer server;
+
+    @TempDir
+    Path store;
+
+    @BeforeAll
+    static void startBrowser() {
+        browser = Chromium.start();
+        Chromium.resize(browser, 1280);
+    }
+
+    @AfterAll
+    static void stopBrowser() {
+        if (browser != null) {
+            browser.quit();
+        }
+    }
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = new ApiServer(
+                jobs,
+                GraphService.NONE,
+                CREDENTIALS,
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                true);
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close();
+    }
+
+    @Test
+    void constantsThatWereSetStandBesideTheModelsNameEverywhere() {
+        add("job", Models.sources(PRESS.replace("= 3", "= 50")).withConstants(Map.of("stroke", 5)));
+
+        open("");
+        assertThat(find(".matrix tbody th").getText()).contains("job.tnces", "--set stroke=5");
+        assertThat(browser.getTitle()).startsWith("Night");
+
+        find(".matrix .name").click();
+        assertThat(find("h1 + .options").getText()).isEqualTo("--set stroke=5");
+        assertThat(browser.getTitle()).startsWith("job.tnces --set stroke=5");
+    }
+
+    @Test
+    void noConfigurationHasATickIfAPropertyOfTheWholeModelFails() {
+        add("job", Sources.collect(Path.of("examples/cell/cycle.tnces")));
+
+        open("");
+        assertThat(find(".matrix .mark").getText()).isEqualTo("M");
+
+        find(".matrix .mark").click();
+        assertThat(find(".configurations .badge").getText()).isEqualTo("the model as a whole fails cycle_time");
+        find("#remark a").click();
+        assertThat(find("#ending").getText()).contains("cycle_time");
+    }
+
+    @Test
+    void aRevokedTokenGetsAdviceAndAWayToSignInAgain() {
+        Token token = Token.generate("ada", CREDENTIALS);
+        jobs.addToken("ada", token.digestUnder(CREDENTIALS)).join();
+        open(token.text(), "nodes");
+        find(".nodes");
+
+        jobs.revokeTokens("ada", "").join();
+
+        assertThat(find("#missing").getText()).contains("revoked", "Sign in again", "operator makes tokens");
+        find("#sign-in");
+    }
+
+    @Test
+    void aRevisionThatFailsWithoutAnOldModelIsListedAndNotPale() {
+        add("job", Models.sources(Models.PUSHER));
+        add("other", Models.sources(PRESS).withAgainst(Models.sources(PRESS)));
+
+        open("");
+
+        assertThat(find(".failing").getText())
+                .contains("job.tnces", "deadlock in Slow")
+                .doesNotContain("other");
+        assertThat(find(".tile.deadlock").getText()).isEqualTo("1\nwith findings, not compared");
+    }
+
+    @Test
+    void aGrownValueIsNamedBesideANewWarningAndItsRowHasTheOldValue() {
+        String revised =
+                PRESS.replace("= 3", "= 30").replace("-> up }", "-> up  place spare  transition idle : spare -> up }");
+        add("job", Models.sources(revised).withAgainst(Models.sources(PRESS)));
+
+        open("");
+        assertThat(find(".doubts").getText()).contains("reply in Cell, from 3 to 30", "press.idle never fires");
+
+        open("jobs/job");
+        assertThat(find(".properties tr:has(.violated)").getText()).contains("reply", "has grown", "value 30, was 3");
+    }
+
+    @Test
+    void aQuerysRowHasItsFormulaAndAnswerAndLeadsToWhatItMet() {
+        add("job", Models.sources(Models.PUSHER).withQuery("in Slow"));
+
+        open("");
+        assertThat(find(".matrix tbody tr:not(:has(.mark))").getText()).contains("in Slow", "4 of 8 states");
+
+        find(".matrix .badges a").click();
+        assertThat(find("#caption").getText()).startsWith("Step 7 of 7");
+    }
+
+    @Test
+    void aRunningQueryCountsAsRunning() {
+        add("job", Models.sources(PRESS).withQuery("press.up"));
+        jobs.results.put("job", new Result.Pending("job.tnces", "job", Status.RUNNING, Progress.NONE));
+
+        open("");
+
+        assertThat(find(".tiles").getText()).contains("1\nrunning").doesNotContain("undecided");
+        assertThat(find(".matrix tbody").getText()).contains("press.up");
+    }
+
+    @Test
+    void allEditedModulesAreNamedAndAllEditsCanBeOpened() {
+        String spares = IntStream.range(0, 50)
+                .mapToObj("module Aux%1$d { place p = 1  transition t : p[1, inf] -> p }\n"::formatted)
+                .collect(Collectors.joining());
+        String old = spares + PRESS;
+        add("job", Models.sources(old.replace("[1, inf]", "[2, inf]")).withAgainst(Models.sources(old)));
+
+        open("jobs/job");
+        assertThat(find("#edited-modules").getText()).contains("Aux49", "Press");
+
+        find("#all-edits").click();
+        assertThat(find("#against:not(:has(#all-edits))").getText()).contains("Press: changed", "Aux49: changed");
+    }
+
+    @Test
+    void aKnownFindingsCounterexampleIsShownAndAnotherMemberOfferedIfThisOneDies() {
+        Sources pusher = Models.sources(Models.PUSHER);
+        add("job", pusher.withAgainst(pusher));
+
+        open("jobs/job");
+        find("#caption");
+        assertThat(find("#finding option:checked").getText()).isEqualTo("known: deadlock in Slow");
+
+        server.close();
+        assertThat(find("#members a").getAttribute("href")).startsWith("https://127.0.0.1:7001/#/jobs/job");
+    }
+
+    @Test
+    void noStepOfATraceIsCut() {
+        add("job", Sources.collect(Path.of("examples/cell/cycle.tnces")));
+
+        open("jobs/job");
+        WebElement box = find(".story .scroll:has(.current)");
+        browser.executeAsyncScript("requestAnimationFrame(() => requestAnimationFrame(arguments[0]))");
+
+        assertThat(box.getDomProperty("scrollWidth")).isEqualTo(box.getDomProperty("clientWidth"));
+        assertThat(browser.findElements(By.cssSelector(".timeline thead th"))).hasSizeGreaterThan(4);
+    }
+
+    private void add(String job, Sources sources) {
+        jobs.submissions.put(job, new Submission(job, "ada", job + ".tnces", sources, CheckOptions.DEFAULT));
+        Result result = check(job, sources);
+        jobs.results.put(
+                job,
+                sources.against() == null
+                        ? result
+                        : Comparisons.compared(result, check(job, sources.against()), sources));
+    }
+
+    private Result check(String job, Sources sources) {
+        try (LocalChecker checker = new LocalChecker(store, 1, 1 << 28)) {
+            return checker.check(job + ".tnces", () -> ModelReader.parse(sources), CheckOptions.DEFAULT)
+                    .result()
+                    .join();
+        }
+    }
+
+    private void open(String view) {
+        open(CREDENTIALS.secret(), view);
+    }
+
+    private void open(String password, String view) {
+        browser.get("about:blank");
+        browser.get("https://ada:" + password + "@127.0.0.1:" + server.port() + "/#/" + view);
+    }
+
+    private static WebElement find(String selector) {
+        return browser.findElement(By.cssSelector(selector));
+    }
+}

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -106,7 +107,7 @@ class HonestPageTest {
     @Test
     void aRevokedTokenGetsAdviceAndAWayToSignInAgain() {
         Token token = Token.generate("ada", CREDENTIALS);
-        jobs.addToken("ada", token.digestUnder(CREDENTIALS)).join();
+        jobs.addToken("ada", token.digestUnder(CREDENTIALS), Instant.MAX).join();
         open(token.text(), "nodes");
         find(".nodes");
 

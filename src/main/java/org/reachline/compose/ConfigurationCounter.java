@@ -36,7 +36,7 @@ final class ConfigurationCounter {
         for (SymbolicSwitch passage : task.leaving(mode)) {
             passage.carry()
                     .ifPresent(carry -> keptStill.put(
-                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keepsClocks)));
+                            passage, task.relations.filtered(mode.dynamics().tick(), carry::carriesSameClocks)));
         }
     }
 

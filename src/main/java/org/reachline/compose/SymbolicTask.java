@@ -79,7 +79,7 @@ final class SymbolicTask {
                     layout,
                     dynamics,
                     saturation,
-                    relations.unchanging(dynamics.tick(), _ -> true),
+                    relations.filtered(dynamics.tick(), (_, value, target) -> value == target),
                     patient,
                     filters,
                     layout.levels().stream().map(MarkedPlaces::new).toList()));

@@ -4,12 +4,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Configurations, the switches between them, and the index of the configuration that the line starts in. */
-public record Model(List<Configuration> configurations, List<Switch> switches, Rules rules, int initial) {
+/**
+ * Configurations, the switches between them, and the index of the configuration that the line starts in.
+ *
+ * @param unit what one unit of its clocks stands for. It only serves to show times, so a model that is derived for a task has
+ *     none, like one whose text states none.
+ */
+public record Model(
+        List<Configuration> configurations,
+        List<Switch> switches,
+        Rules rules,
+        int initial,
+        @Nullable ClockUnit unit) {
     public Model {
         configurations = List.copyOf(configurations);
         switches = List.copyOf(switches);
+    }
+
+    public Model(List<Configuration> configurations, List<Switch> switches, Rules rules, int initial) {
+        this(configurations, switches, rules, initial, null);
+    }
+
+    /** Writes a time in the model's unit, such as {@code 350ms}. */
+    public String time(long units) {
+        return ClockUnit.format(units, unit);
     }
 
     /** Returns, for each configuration, the indexes of the switches from it. */

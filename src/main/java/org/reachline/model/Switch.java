@@ -48,7 +48,8 @@ public record Switch(
     /**
      * One place's index in the source configuration and in the target.
      *
-     * @param keepsClock false if the place's instance has other arguments in the target, so that the clock starts at 0
+     * @param keepsClock false if its clock starts at 0, as it must if its intervals differ in the target. Places of one
+     *     instance may differ in this.
      */
     public record KeptPlace(int source, int target, boolean keepsClock) {}
 }

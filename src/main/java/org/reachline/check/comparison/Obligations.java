@@ -33,7 +33,12 @@ final class Obligations {
     static ObligationSet of(CheckedModel side) {
         return switch (side.parsed) {
             case ParsedModel(
-                    Model(var nets, /* switches: the plant */ var _, Rules(var firing, var timing), int initial),
+                    Model(
+                            var nets, /* switches: the plant */
+                            var _,
+                            Rules(var firing, var timing),
+                            int initial,
+                            var unit),
                     /* open inputs: the plant */ var _,
                     var requiredEvents,
                     /* unkept instances: the plant */ var _,
@@ -46,6 +51,8 @@ final class Obligations {
                     /* assumptions: see NewAssumptions */ var _,
                     /* unread tool data: undecided */ var _) ->
                 new ObligationSet(Streams.concat(
+                        // Bounds are compared as numbers of units.
+                        Stream.ofNullable(unit).map(length -> setting("unit", length.toString())),
                         Stream.of(
                                 setting("firing", firing.name().toLowerCase(Locale.ROOT)),
                                 setting("timing", timing.name().toLowerCase(Locale.ROOT)),

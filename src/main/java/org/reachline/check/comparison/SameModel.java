@@ -66,6 +66,7 @@ final class SameModel {
                     /* output readings: in the claims */ var _,
                     var assumptions,
                     /* unread tool data: undecided */ var _) -> {
+                form.label(model.initial(), "unit " + model.unit());
                 properties.forEach(form::add);
                 requiredEvents.forEach(form::add);
                 labelOpenInputs(openInputs, side, form);

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
@@ -137,14 +136,14 @@ public final class Relations implements AutoCloseable {
                 }));
     }
 
-    /** Returns the pairs of a relation over whole vectors that do not change the given levels. */
-    public Relation unchanging(Relation relation, IntPredicate levels) {
+    /** Returns the pairs of a relation over whole vectors that a test accepts at each level. */
+    public Relation filtered(Relation relation, PairTest accepted) {
         return derive(
                 relation,
                 0,
                 new HashMap<>(),
                 (_, value) -> value,
-                (level, value, target) -> levels.test(level) && target != value ? NodeBuilder.NO_VALUE : target);
+                (level, value, target) -> accepted.test(level, value, target) ? target : NodeBuilder.NO_VALUE);
     }
 
     /**
@@ -160,6 +159,11 @@ public final class Relations implements AutoCloseable {
     public void close() {
         forest.meter.free(bytes);
         bytes = 0;
+    }
+
+    /** Tests what a relation does at one level. */
+    public interface PairTest {
+        boolean test(int level, int value, int target);
     }
 
     private interface Retarget {

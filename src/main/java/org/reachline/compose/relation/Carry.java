@@ -3,11 +3,14 @@ package org.reachline.compose.relation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Reshaping;
 import org.reachline.compose.diagram.ValueMap;
@@ -18,7 +21,9 @@ import org.reachline.model.Switch;
 
 /** What a switch does to states: kept levels carry over, and the target's other levels start as declared. */
 public final class Carry {
-    private final BitSet withClocks = new BitSet();
+    /** For each kept level of the source, the clocks that a value of it carries over. */
+    private final Map<Integer, IntFunction<long[]>> carriedClocks = new HashMap<>();
+
     private final Reshaping reshaping;
 
     public Carry(Switch change, LevelLayout source, LevelLayout target, Forest forest) {
@@ -44,12 +49,15 @@ public final class Carry {
                 int sourceLevel = requireNonNull(sourceLevels.get(places.getFirst()));
                 Level from = source.levels().get(sourceLevel);
                 int[] locals = places.stream().mapToInt(from.places()::indexOf).toArray();
-                boolean keepsClocks = !restarted.get(places.getFirst());
-                withClocks.set(sourceLevel, keepsClocks);
-                ValueMap translation = new ValueMap(value -> {
-                    State kept = from.state(value).select(locals);
-                    return to.value(keepsClocks ? kept : new State(0, kept.marking(), new long[locals.length]));
-                });
+                IntFunction<long[]> clocks = value -> {
+                    long[] before = from.state(value).clocks();
+                    return IntStream.range(0, locals.length)
+                            .mapToLong(local -> restarted.get(places.get(local)) ? 0 : before[locals[local]])
+                            .toArray();
+                };
+                carriedClocks.put(sourceLevel, clocks);
+                ValueMap translation = new ValueMap(value ->
+                        to.value(new State(0, from.state(value).select(locals).marking(), clocks.apply(value))));
                 bySource.put(sourceLevel, new Reshaping.Carried(sourceLevel, level, translation));
             }
         }
@@ -57,8 +65,10 @@ public final class Carry {
                 forest, List.copyOf(bySource.values()), target.levels().size());
     }
 
-    public boolean keepsClocks(int sourceLevel) {
-        return withClocks.get(sourceLevel);
+    /** Whether two values of a level of the source differ in no clock that runs on after the switch. */
+    public boolean carriesSameClocks(int sourceLevel, int value, int other) {
+        IntFunction<long[]> clocks = carriedClocks.get(sourceLevel);
+        return clocks == null || value == other || Arrays.equals(clocks.apply(value), clocks.apply(other));
     }
 
     public int image(int states) {

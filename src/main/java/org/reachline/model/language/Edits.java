@@ -32,6 +32,7 @@ import org.reachline.model.language.text.Definitions;
 public record Edits(List<String> modules, List<String> descriptions) {
     private static final int MOST_DESCRIPTIONS = 40;
     private static final String KEEP = " keep ";
+    private static final String BY_CLOCK = " restarting changed clocks";
     private static final int LONGEST_DESCRIPTION = 400;
 
     public static Edits between(Definitions before, Definitions after) {
@@ -111,7 +112,9 @@ public record Edits(List<String> modules, List<String> descriptions) {
                 || keep < KEEP.length()
                 || !is.startsWith(was.substring(0, keep))
                 || was.endsWith(KEEP + "all")
-                || is.endsWith(KEEP + "all")) {
+                || is.endsWith(KEEP + "all")
+                || was.endsWith(BY_CLOCK)
+                || is.endsWith(BY_CLOCK)) {
             return "changed " + start + was + " to " + start + is;
         }
         List<String> before = Splitter.on(", ").splitToList(was.substring(keep));

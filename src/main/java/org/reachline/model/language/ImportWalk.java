@@ -10,13 +10,13 @@ import java.util.function.Consumer;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
-import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Statement;
 
-/** Visits the declarations of a file and its imports, each file once and where it is first imported. Use once. */
+/** Visits the statements of a file and its imports, each file once and where it is first imported. Use once. */
 final class ImportWalk {
     private final Importer importer;
-    private final BiFunction<String, byte[], List<Declaration>> parser;
+    private final BiFunction<String, byte[], List<Statement>> parser;
     private final LimitedTotal textBytes = new LimitedTotal(Limit.TEXT_BYTES);
 
     /** Finds the file that an import means, or throws {@link ModelException}. Equal names mean the same file. */
@@ -24,18 +24,18 @@ final class ImportWalk {
         SourceFile open(Name path);
     }
 
-    ImportWalk(Importer importer, BiFunction<String, byte[], List<Declaration>> parser) {
+    ImportWalk(Importer importer, BiFunction<String, byte[], List<Statement>> parser) {
         this.importer = importer;
         this.parser = parser;
     }
 
-    void walk(SourceFile main, Consumer<Declaration> visitor) {
+    void walk(SourceFile main, Consumer<Statement> visitor) {
         Set<String> visited = new HashSet<>(Set.of(main.name()));
-        Deque<Declaration> pending = new ArrayDeque<>(parse(main));
+        Deque<Statement> pending = new ArrayDeque<>(parse(main));
         while (!pending.isEmpty()) {
-            Declaration declaration = pending.pop();
-            visitor.accept(declaration);
-            if (declaration instanceof Declaration.Import(Name path)) {
+            Statement statement = pending.pop();
+            visitor.accept(statement);
+            if (statement instanceof Statement.Import(Name path)) {
                 SourceFile file = importer.open(path);
                 if (visited.add(file.name())) {
                     Limit.FILES.check(visited.size(), path.location());
@@ -49,7 +49,7 @@ final class ImportWalk {
         }
     }
 
-    private List<Declaration> parse(SourceFile file) {
+    private List<Statement> parse(SourceFile file) {
         byte[] text = file.firstBytes(Limit.TEXT_BYTES.maximum() + 1);
         textBytes.spend(text.length, new Location(file.name(), 0, 0));
         return parser.apply(file.name(), text);

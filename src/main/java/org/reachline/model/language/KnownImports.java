@@ -7,9 +7,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.model.Location;
-import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.FileParser;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Statement;
 
 /**
  * The imports of the texts that were lately found to parse. The revisions of a model share nearly all their files, so
@@ -24,24 +24,24 @@ final class KnownImports {
             .<ByteBuffer, List<Name>>weigher((text, paths) -> text.capacity() + BYTES_PER_IMPORT * (1 + paths.size()))
             .build();
 
-    /** Returns a file's imports and none of its other declarations. Throws what parsing it throws, if it may have any. */
-    List<Declaration> of(String file, byte[] text) {
+    /** Returns a file's imports and none of its other statements. Throws what parsing it throws, if it may have any. */
+    List<Statement> of(String file, byte[] text) {
         if (!new String(text, StandardCharsets.ISO_8859_1).contains("import")) {
             return List.of();
         }
         List<Name> paths = byText.getIfPresent(ByteBuffer.wrap(text));
         if (paths == null) {
             paths = FileParser.parse(file, text).stream()
-                    .flatMap(declaration ->
-                            declaration instanceof Declaration.Import(Name path) ? Stream.of(path) : Stream.empty())
+                    .flatMap(statement ->
+                            statement instanceof Statement.Import(Name path) ? Stream.of(path) : Stream.empty())
                     .toList();
             byText.put(ByteBuffer.wrap(text), paths);
         }
         return paths.stream().map(path -> importIn(file, path)).toList();
     }
 
-    private static Declaration importIn(String file, Name path) {
+    private static Statement importIn(String file, Name path) {
         Location place = path.location();
-        return new Declaration.Import(new Name(path.text(), new Location(file, place.line(), place.column())));
+        return new Statement.Import(new Name(path.text(), new Location(file, place.line(), place.column())));
     }
 }

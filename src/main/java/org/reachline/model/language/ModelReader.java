@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -22,13 +22,12 @@ import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.diagnostic.Spelling;
+import org.reachline.model.language.expansion.ExpandedText;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.pnml.PnmlReader;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.FileParser;
-import org.reachline.model.language.syntax.Name;
-import org.reachline.model.language.syntax.Numeral;
-import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.Statement;
 import org.reachline.model.language.text.Definitions;
 import org.reachline.model.language.text.ModelBuilder;
 import org.reachline.model.language.text.PropertyResolver;
@@ -76,7 +75,8 @@ public final class ModelReader {
         PnmlReader.ReadNet net = readPnml(main, questions);
         List<Property> properties = List.of();
         if (query != null) {
-            properties = List.of(new PropertyResolver(net.model()).query(query, ClaimScope.WHOLE_GRAPH));
+            properties = List.of(new PropertyResolver(net.model())
+                    .query(new ExpandedText(List.of(), Map.of()).query(query), ClaimScope.WHOLE_GRAPH));
         } else if (formulas != null) {
             SourceFile file = files.find(formulas)
                     .orElseThrow(() -> new ModelException(formulas, "the formula file is not among the model's files"));
@@ -103,28 +103,31 @@ public final class ModelReader {
 
     /** Whether the files parse and declare something, but no configuration. */
     public static boolean lacksConfiguration(Sources sources) {
-        return declaresOnlyOtherThan(Declaration.Configuration.class::isInstance, sources);
+        return declaresOnlyOtherThan(Statement.Configuration.class::isInstance, sources);
     }
 
     /** The test accepts at least all configurations. */
-    private static boolean declaresOnlyOtherThan(Predicate<Declaration> unwanted, Sources sources) {
+    private static boolean declaresOnlyOtherThan(Predicate<Statement> unwanted, Sources sources) {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
         if (main.isXml() || surelyConfigures(main)) {
             return false;
         }
-        List<Declaration> declarations = declarations(files, main, Map.of());
-        return !declarations.isEmpty() && declarations.stream().noneMatch(unwanted);
+        List<Statement> statements = statements(files, main);
+        return !statements.isEmpty() && !hasAny(statements, unwanted);
     }
 
-    private static boolean concernsConfiguration(Declaration declaration) {
-        return switch (declaration) {
-            case Declaration.Configuration _, Declaration.Switch _, Declaration.Property _, Declaration.Fairness _ ->
-                true;
-            case Declaration.Setting setting -> setting.keyword().text().equals("initial");
-            case Declaration.Allow allow -> allow.configuration() != null;
-            case Declaration.Import _, Declaration.Constant _, Declaration.Deny _, Declaration.ModuleType _ -> false;
-        };
+    private static boolean hasAny(List<Statement> statements, Predicate<Statement> wanted) {
+        return statements.stream()
+                .anyMatch(statement -> statement instanceof Statement.Block block
+                        ? hasAny(block.body(), wanted)
+                        : wanted.test(statement));
+    }
+
+    private static boolean concernsConfiguration(Statement statement) {
+        return statement instanceof Statement.Configuration
+                || statement instanceof Statement.Switch
+                || (statement instanceof Statement.Plain line && line.needsConfiguration());
     }
 
     /** Whether these files, which must have been read before, are read as a PNML net. */
@@ -145,37 +148,36 @@ public final class ModelReader {
         return main.isXml()
                 ? Definitions.ofNet(
                         readPnml(main, sources.asked()).model().configurations().getFirst())
-                : Definitions.of(declarations(files, main, sources.asked().constants()));
+                : Definitions.of(
+                        expansion(files, main, sources.asked().constants()).declarations());
     }
 
     /** Returns the names of the constants that a model's files declare. */
     public static Set<String> constantNames(Sources sources) {
         FileIndex files = new FileIndex(sources);
-        return files.main().isXml() ? Set.of() : visit(files, files.main(), Map.of(), _ -> {});
+        return files.main().isXml()
+                ? Set.of()
+                : new ExpandedText(
+                                statements(files, files.main()), sources.asked().constants())
+                        .constantNames();
     }
 
-    private static List<Declaration> declarations(FileIndex files, SourceFile main, Map<String, Integer> values) {
-        List<Declaration> declarations = new ArrayList<>();
-        visit(files, main, values, declarations::add);
-        return declarations;
+    /** Returns the unit that a model's files declare, if any. */
+    public static @Nullable ClockUnit unit(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        return files.main().isXml() ? null : new ExpandedText(statements(files, files.main()), Map.of()).unit();
     }
 
-    /** Visits all declarations, with other values for some constants than their text gives. Returns the constants' names. */
-    private static Set<String> visit(
-            FileIndex files, SourceFile main, Map<String, Integer> values, Consumer<Declaration> visitor) {
-        Set<String> constants = new TreeSet<>();
-        new ImportWalk(files::imported, FileParser::parse).walk(main, declaration -> {
-            if (declaration instanceof Declaration.Constant(Name name, Operand written)) {
-                constants.add(name.text());
-                Integer value = values.get(name.text());
-                visitor.accept(
-                        value == null
-                                ? declaration
-                                : new Declaration.Constant(name, new Numeral(value, written.location())));
-            } else {
-                visitor.accept(declaration);
-            }
-        });
+    private static List<Statement> statements(FileIndex files, SourceFile main) {
+        List<Statement> statements = new ArrayList<>();
+        new ImportWalk(files::imported, FileParser::parse).walk(main, statements::add);
+        return statements;
+    }
+
+    /** Reads all files, with other values for some constants than their text gives. */
+    private static ExpandedText expansion(FileIndex files, SourceFile main, Map<String, Integer> values) {
+        ExpandedText expansion = new ExpandedText(statements(files, main), values);
+        Set<String> constants = expansion.constantNames();
         for (String name : values.keySet()) {
             if (!constants.contains(name)) {
                 throw new ModelException(
@@ -186,7 +188,7 @@ public final class ModelReader {
                                         Spelling.suggestion(name, constants)));
             }
         }
-        return constants;
+        return expansion;
     }
 
     private static PnmlReader.ReadNet readPnml(SourceFile file, Questions questions) {
@@ -206,12 +208,10 @@ public final class ModelReader {
     private static ParsedModel readText(
             FileIndex files, SourceFile main, Questions questions, Function<Declaration, Optional<Declaration>> edit) {
         ModelBuilder builder = new ModelBuilder();
-        visit(
-                files,
-                main,
-                questions.constants(),
-                declaration -> edit.apply(declaration).ifPresent(builder::add));
+        ExpandedText expansion = expansion(files, main, questions.constants());
+        expansion.declarations().forEach(declaration -> edit.apply(declaration).ifPresent(builder::add));
         Model model = builder.build(main.name());
+        String query = questions.query();
         return new ParsedModel(
                 model,
                 builder.openInputs(),
@@ -221,7 +221,7 @@ public final class ModelReader {
                 builder.bases(),
                 builder.guardHashes(),
                 builder.findingRules(),
-                builder.properties(model, questions.query()),
+                builder.properties(model, query == null ? null : expansion.query(query)),
                 builder.outputReadings(),
                 builder.assumptions(),
                 List.of());

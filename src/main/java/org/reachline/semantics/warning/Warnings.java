@@ -177,7 +177,7 @@ public final class Warnings {
                 Transition declared = transitions.get(transition);
                 if (!neverFired.contains(transition)) {
                     fired.add(new Declared(declared.name(), declared.location()));
-                } else if (judged) {
+                } else if (judged && !rules.allowsNeverFiring(declared)) {
                     idle.add(new Declared(declared.name(), declared.location()));
                 }
             }

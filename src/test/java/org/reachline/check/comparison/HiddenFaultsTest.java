@@ -114,6 +114,8 @@ final class HiddenFaultsTest {
                     Member.LocalProperty.class,
                     "(?s)(property rule([^\n]*)#base.*)#heir",
                     "$1 remove property rule  property other $2"),
+            Edit.adding(Member.Assignment.class, "#base", "set limit = 30"),
+            Edit.adding(Member.MayNeverFire.class, "#press", "allow never_fires for shed"),
             Edit.adding(Member.LocalFairness.class, "#press", "fair finish"),
             new Edit(Member.PropertyRemoval.class, "(?s)(property rule[^\n]*#base.*)#heir", "$1 remove property rule"),
             new Edit(
@@ -247,10 +249,10 @@ final class HiddenFaultsTest {
             }
         }
         assertThat(hiding)
-                .as("the kinds of edit that hid some fault from a plain check; an import only brings in the others")
+                .as("the kinds of edit that hid some fault from a plain check; a unit changes no number by itself")
                 .containsAll(Stream.of(Declaration.class, Member.class)
                         .flatMap(HiddenFaultsTest::kindsOf)
-                        .filter(kind -> kind != Declaration.Import.class)
+                        .filter(kind -> kind != Declaration.Unit.class)
                         .toList());
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,6 +14,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Property;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.expansion.ExpandedText;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.text.PropertyResolver;
 import org.reachline.testing.Models;
@@ -93,7 +95,7 @@ class PnmlQuestionsTest {
 
     private static Property query(String id) {
         return new PropertyResolver(Models.parse("<pnml><net id='n'><place id='" + id + "'/></net></pnml>"))
-                .query('"' + DECOMPOSED + '"', ClaimScope.WHOLE_GRAPH);
+                .query(new ExpandedText(List.of(), Map.of()).query('"' + DECOMPOSED + '"'), ClaimScope.WHOLE_GRAPH);
     }
 
     private static String file(String formula) {

@@ -12,6 +12,7 @@ public enum Limit {
     XML_NODE(1 << 20, "characters of labels in one PNML place, transition or arc, or of one note in a formula file"),
     NAME_LENGTH(1_000, "characters in a name, number or string"),
     NESTING(100, "levels of nesting"),
+    EXPANSION(4_000_000, "words and signs that loops, arrays and named conditions are written out to"),
     INSTANCES(100_000, "instances in one configuration"),
     /**
      * Counts, over all configurations: instances, places, transitions, arcs, ports, drivers, terms (those of a condition

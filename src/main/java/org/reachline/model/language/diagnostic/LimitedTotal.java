@@ -3,7 +3,7 @@ package org.reachline.model.language.diagnostic;
 import org.reachline.model.Location;
 import org.reachline.platform.memory.JobBudget;
 
-/** A running total that is held to a limit. Elements are also charged to the {@link JobBudget}. Not thread-safe. */
+/** A running total that is held to a limit. Elements and expanded text are also charged to the {@link JobBudget}. Not thread-safe. */
 public final class LimitedTotal {
     private final Limit limit;
     private long spent;
@@ -16,6 +16,6 @@ public final class LimitedTotal {
     public void spend(long amount, Location location) {
         spent += amount;
         limit.check(spent, location);
-        JobBudget.spend(limit == Limit.ELEMENTS ? amount : 0);
+        JobBudget.spend(limit == Limit.ELEMENTS || limit == Limit.EXPANSION ? amount : 0);
     }
 }

@@ -9,7 +9,8 @@ public final class ModelException extends RuntimeException {
     private static final String UNREADABLE = "cannot read the file: ";
 
     public ModelException(Location location, String cause) {
-        super(encodable((location.line() == 0 ? location.file() : location.toString()) + ": " + cause));
+        super(encodable((location.line() == 0 ? location.file() : location.toString()) + ": " + cause
+                + (location.indices() == null ? "" : " (for " + location.indices() + ")")));
     }
 
     /** For a fault of a whole file. */

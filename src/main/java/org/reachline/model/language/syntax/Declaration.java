@@ -5,11 +5,12 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 
 /** A declaration at the top level of a file. */
 public sealed interface Declaration {
-    /** Reads another file, given relative to this one. */
-    record Import(Name path) implements Declaration {}
+    /** The model's unit of time. */
+    record Unit(ClockUnit unit) implements Declaration {}
 
     /** {@code initial}, {@code firing} or {@code timing}, with its value. */
     record Setting(Name keyword, Name value) implements Declaration {}
@@ -66,11 +67,17 @@ public sealed interface Declaration {
     record Configuration(Name name, @Nullable Name base, List<Member> members) implements Declaration {}
 
     /** A switch; without {@code when}, its guard is an empty conjunction. */
-    record Switch(
-            Name name, Name source, Name target, Expression guard, boolean keepsAll, List<Name> kept, boolean urgent)
+    record Switch(Name name, Name source, Name target, Expression guard, Keep keep, boolean urgent)
             implements Declaration {
         public Switch withoutUrgency() {
-            return new Switch(name, source, target, guard, keepsAll, kept, false);
+            return new Switch(name, source, target, guard, keep, false);
         }
     }
+
+    /**
+     * What follows {@code keep}: {@code all}, or the names of instances.
+     *
+     * @param onlyChangedClocks whether it ends in {@code restarting changed clocks}
+     */
+    record Keep(boolean all, List<Name> instances, boolean onlyChangedClocks) {}
 }

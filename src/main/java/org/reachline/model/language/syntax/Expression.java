@@ -3,6 +3,7 @@ package org.reachline.model.language.syntax;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.model.Formula;
+import org.reachline.model.Location;
 
 /** A formula as written. */
 public sealed interface Expression {
@@ -15,6 +16,15 @@ public sealed interface Expression {
             case Marked marked -> Stream.of(marked.place());
             case Comparison comparison -> Stream.concat(comparison.left().stream(), comparison.right().stream());
         };
+    }
+
+    /** Joins parts by {@code and} or by {@code or}. With none, it gives a comparison that is true or false. */
+    static Expression junction(boolean needsAll, List<Expression> parts, Location location) {
+        if (parts.isEmpty()) {
+            List<Operand> zero = List.of(new Numeral(0, location));
+            return new Comparison(zero, needsAll ? Formula.Relation.EQUAL : Formula.Relation.UNEQUAL, zero);
+        }
+        return parts.size() == 1 ? parts.getFirst() : needsAll ? new And(parts) : new Or(parts);
     }
 
     /** {@code not operand} */
@@ -30,5 +40,18 @@ public sealed interface Expression {
     record Marked(Reference place) implements Expression {}
 
     /** Two sums, compared. */
-    record Comparison(List<Operand> left, Formula.Relation relation, List<Operand> right) implements Expression {}
+    record Comparison(List<Operand> left, Formula.Relation relation, List<Operand> right) implements Expression {
+        /** Whether it names nothing, as in {@code 1 == 2} or a test of loop variables. */
+        boolean isOfNumerals() {
+            return operands().allMatch(Numeral.class::isInstance);
+        }
+
+        boolean holdsOfNumerals() {
+            return relation.holds(total(left), total(right));
+        }
+
+        private static long total(List<Operand> numerals) {
+            return numerals.stream().mapToLong(term -> ((Numeral) term).value()).sum();
+        }
+    }
 }

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.reachline.model.Formula;
+import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** Parses a formula. */
 record ExpressionParser(Tokens tokens) {
@@ -18,61 +21,105 @@ record ExpressionParser(Tokens tokens) {
             ">=", Formula.Relation.AT_LEAST,
             ">", Formula.Relation.GREATER);
 
-    Expression formula() {
+    Template<Expression> formula() {
         return implication(0);
     }
 
-    private Expression implication(int depth) {
-        Expression premise = disjunction(depth);
-        return tokens.accept("implies")
-                ? new Expression.Or(List.of(new Expression.Not(premise), implication(depth + 1)))
-                : premise;
+    private Template<Expression> implication(int depth) {
+        Template<Expression> premise = joined("or", () -> joined("and", () -> unary(depth)));
+        if (!tokens.accept("implies")) {
+            return premise;
+        }
+        Template<Expression> conclusion = implication(depth + 1);
+        return scope -> new Expression.Or(List.of(new Expression.Not(premise.in(scope)), conclusion.in(scope)));
     }
 
-    private Expression disjunction(int depth) {
-        List<Expression> parts = tokens.separated("or", () -> conjunction(depth));
-        return parts.size() == 1 ? parts.getFirst() : new Expression.Or(parts);
+    private Template<Expression> joined(String word, Supplier<Template<Expression>> part) {
+        Location start = tokens.location();
+        List<Template<Expression>> parts = tokens.separated(word, part);
+        return parts.size() == 1
+                ? parts.getFirst()
+                : Template.<Expression>list(parts).map(all -> Expression.junction(word.equals("and"), all, start));
     }
 
-    private Expression conjunction(int depth) {
-        List<Expression> parts = tokens.separated("and", () -> unary(depth));
-        return parts.size() == 1 ? parts.getFirst() : new Expression.And(parts);
-    }
-
-    private Expression unary(int depth) {
-        Limit.NESTING.check(depth, tokens.location());
+    private Template<Expression> unary(int depth) {
+        Location start = tokens.location();
+        Limit.NESTING.check(depth, start);
         if (tokens.accept("not")) {
-            return new Expression.Not(unary(depth + 1));
+            return unary(depth + 1).map(Expression.Not::new);
         }
         if (tokens.accept("(")) {
-            Expression inner = implication(depth + 1);
+            Template<Expression> inner = implication(depth + 1);
             tokens.expect(")");
             return inner;
         }
-        return atom(this::term);
+        if (Lookahead.atQuantifier(tokens)) {
+            boolean needsAll = tokens.take().is("all");
+            return new LoopParser(tokens)
+                    .quantified(() -> implication(depth + 1))
+                    .map(parts -> Expression.junction(needsAll, parts, start));
+        }
+        return atom(this::term, depth);
     }
 
-    /** Reads a path alone, or a comparison of two sums. */
-    Expression atom(Supplier<Operand> term) {
-        List<Operand> left = tokens.separated("+", term);
-        if (RELATIONS.keySet().stream().anyMatch(tokens::at)) {
-            return new Expression.Comparison(
-                    left, requireNonNull(RELATIONS.get(tokens.take().text())), tokens.separated("+", term));
+    /** Reads a path alone, which may be a named condition, or a comparison of two sums. */
+    Template<Expression> atom(Supplier<Template<Operand>> term, int depth) {
+        boolean isPath = !tokens.at(SourceToken.Kind.NUMBER) && !Lookahead.atLoop(tokens, "sum");
+        List<Template<List<Operand>>> left = summands(term);
+        if (isPath && left.size() == 1 && !tokens.atOneOf(RELATIONS.keySet()) && !tokens.at("=")) {
+            return scope -> {
+                Operand alone = left.getFirst().in(scope).getFirst();
+                if (alone instanceof Reference path) {
+                    return pathOrCondition(path, scope, depth);
+                }
+                throw new ModelException(alone.location(), "a loop variable is a number, and must be compared");
+            };
         }
-        if (left.size() == 1 && left.getFirst() instanceof Reference place && !tokens.at("=")) {
-            return new Expression.Marked(place);
-        }
-        throw tokens.unexpected("a comparison (<, <=, ==, !=, >= or >)");
+        Location sign = tokens.location();
+        Formula.Relation relation = relation();
+        List<Template<List<Operand>>> right = summands(term);
+        return scope -> new Expression.Comparison(sum(left, scope, sign), relation, sum(right, scope, sign));
     }
 
-    Operand term() {
+    static Expression pathOrCondition(Reference path, Scope scope, int depth) {
+        Optional<Expression> named = path.isLocal() ? scope.condition(path.first(), depth) : Optional.empty();
+        return named.orElseGet(() -> new Expression.Marked(path));
+    }
+
+    private List<Template<List<Operand>>> summands(Supplier<Template<Operand>> term) {
+        return tokens.separated("+", () -> {
+            if (!Lookahead.atLoop(tokens, "sum")) {
+                return term.get().map(List::of);
+            }
+            tokens.take();
+            return new LoopParser(tokens).quantified(term);
+        });
+    }
+
+    private static List<Operand> sum(List<Template<List<Operand>>> summands, Scope scope, Location location) {
+        List<Operand> terms = Template.<Operand>concatenated(summands).in(scope);
+        return terms.isEmpty() ? List.of(new Numeral(0, location)) : terms;
+    }
+
+    Formula.Relation relation() {
+        if (!tokens.atOneOf(RELATIONS.keySet())) {
+            throw tokens.unexpected("a comparison (<, <=, ==, !=, >= or >)");
+        }
+        return requireNonNull(RELATIONS.get(tokens.take().text()));
+    }
+
+    Template<Operand> term() {
         return tokens.at(SourceToken.Kind.NAME)
-                ? new Reference(tokens.separated(".", tokens::name))
-                : tokens.numeralOrName();
+                ? NumberParser.variableOr(new NameParser(tokens).path())
+                : new NumberParser(tokens).atom();
+    }
+
+    static boolean isRelation(SourceToken token) {
+        return token.kind() == SourceToken.Kind.SIGN && RELATIONS.containsKey(token.text());
     }
 
     /** Whether a name before this token is a part of a path, a sum or a comparison. */
     static boolean continuesTerm(SourceToken token) {
-        return token.is(".") || token.is("+") || RELATIONS.keySet().stream().anyMatch(token::is);
+        return token.is(".") || token.is("+") || token.is("[") || isRelation(token);
     }
 }

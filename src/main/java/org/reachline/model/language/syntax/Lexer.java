@@ -18,7 +18,7 @@ final class Lexer {
             ("import module configuration extends initial switch when keep all input output event condition or and not "
                             + "place transition on inf instance connect remove disconnect invariant firing timing")
                     .split(" "));
-    private static final Set<String> PAIRS = Set.of("->", "<=", ">=", "==", "!=");
+    private static final Set<String> PAIRS = Set.of("->", "<=", ">=", "==", "!=", "..");
     private static final String SIGNS = ",:.=+-*()[]{}<>";
     private static final String LINE_BREAKS = "\n\r\f\u000B\u0085\u2028\u2029";
     private static final int ASCII_END = 0x80;
@@ -63,7 +63,7 @@ final class Lexer {
             return string(start);
         }
         if (isDigit(first)) {
-            return new SourceToken(SourceToken.Kind.NUMBER, word(start), start);
+            return new SourceToken(SourceToken.Kind.NUMBER, number(start), start);
         }
         if (first < ASCII_END ? continuesAsciiName(first) : Character.isUnicodeIdentifierStart(first)) {
             String word = word(start);
@@ -86,14 +86,32 @@ final class Lexer {
     }
 
     private SourceToken sign(Location start) {
-        boolean mayPair = offset + 1 < text.length && (text[offset + 1] == '>' || text[offset + 1] == '=');
-        int length = mayPair && PAIRS.contains(new String(text, offset, 2)) ? 2 : 1;
+        int length = signLength();
         if (length == 1 && SIGNS.indexOf(text[offset]) < 0) {
             throw new ModelException(start, StrayCharacters.explain(peek()));
         }
         offset += length;
         column += length;
         return new SourceToken(SourceToken.Kind.SIGN, new String(text, offset - length, length), start);
+    }
+
+    private int signLength() {
+        if (offset + 1 == text.length || "->=.".indexOf(text[offset + 1]) < 0) {
+            return 1;
+        }
+        String next = new String(text, offset, Math.min(3, text.length - offset));
+        return next.equals("<->") ? 3 : PAIRS.contains(next.substring(0, 2)) ? 2 : 1;
+    }
+
+    /** A time has letters after its digits, and may have a decimal point. */
+    private String number(Location start) {
+        String number = word(start);
+        while (peek() == '.' && offset + 1 < text.length && isDigit(text[offset + 1])) {
+            advance();
+            number += "." + word(start);
+            Limit.NAME_LENGTH.check(number.length(), start);
+        }
+        return number;
     }
 
     /** Most words are ASCII, which needs neither Unicode's tables nor normalising. */

@@ -3,6 +3,7 @@ package org.reachline.model.language.syntax;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** A declaration inside a module or configuration. */
 public sealed interface Member {
@@ -51,7 +52,12 @@ public sealed interface Member {
             implements Named {}
 
     /** An instance of a module. */
-    record Instance(Name name, Name module, List<Operand> arguments) implements Named {}
+    record Instance(Name name, Name module, List<Operand> arguments) implements Named {
+        public static ModelException wrongArguments(Name module, int wanted, int given) {
+            return module.error("module %s takes %s %s, not %s"
+                    .formatted(module, wanted, wanted == 1 ? "argument" : "arguments", given));
+        }
+    }
 
     /** A formula that must always hold. */
     record Invariant(Name name, Expression formula) implements Named {}
@@ -66,6 +72,12 @@ public sealed interface Member {
 
     /** {@code fair} or {@code rare} in a module. */
     record LocalFairness(Declaration.Fairness declared) implements Member {}
+
+    /** Gives a constant a value. In a configuration it is a {@code set} line, its own or one that it inherits. */
+    record Assignment(Name constant, Operand value) implements Member {}
+
+    /** Waives the warning {@code never_fires} for one of the module's transitions. */
+    record MayNeverFire(Name transition) implements Member {}
 
     /** Drops an inherited property. */
     record PropertyRemoval(Name property) implements Member {}
@@ -106,14 +118,16 @@ public sealed interface Member {
 
     /** Parts joined by {@code and} or by {@code or}. None of them is joined by the same word. */
     record Junction(boolean needsAll, List<Condition> parts) implements Condition {
-        static Junction of(boolean needsAll, List<Condition> parts) {
-            return new Junction(
-                    needsAll,
-                    parts.stream()
-                            .flatMap(part -> part instanceof Junction inner && inner.needsAll == needsAll
-                                    ? inner.parts.stream()
-                                    : Stream.of(part))
-                            .toList());
+        static Condition of(boolean needsAll, List<Condition> parts) {
+            return parts.size() == 1
+                    ? parts.getFirst()
+                    : new Junction(
+                            needsAll,
+                            parts.stream()
+                                    .flatMap(part -> part instanceof Junction inner && inner.needsAll == needsAll
+                                            ? inner.parts.stream()
+                                            : Stream.of(part))
+                                    .toList());
         }
     }
 

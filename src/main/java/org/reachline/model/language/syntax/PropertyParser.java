@@ -1,9 +1,13 @@
 package org.reachline.model.language.syntax;
 
+import com.google.common.collect.Lists;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.PropertyExpression.Applied;
@@ -17,6 +21,9 @@ public final class PropertyParser {
     /** The words that can follow an operand, and that an operand, a number or a path must follow in turn. */
     private static final List<String> LINKS = List.of("implies", "U", "after", "within", "fair", "rare");
 
+    /** These start a declaration only where nothing else can stand, so they never make the word before them an operator. */
+    private static final Set<String> NEVER_DECISIVE = Set.of("unit", "type", "mode", "for", "if", "set");
+
     private final Tokens tokens;
 
     /** The words that start a declaration where the property stands. */
@@ -27,26 +34,26 @@ public final class PropertyParser {
     }
 
     /** Parses a text that is one formula, or a property without its name. Throws {@link ModelException} at the first fault. */
-    public static Declaration.Property query(Name name, String text) {
+    public static Template<Declaration.Property> query(Name name, String text) {
         Tokens tokens = new Tokens(name.text(), text.getBytes(StandardCharsets.UTF_8));
         PropertyParser parser = new PropertyParser(tokens);
-        Declaration.Property asked = parser.property(name);
+        BiFunction<Name, Scope, Declaration.Property> asked = parser.claim();
         if (!tokens.at(SourceToken.Kind.END)) {
             throw parser.misplaced("the end of the formula");
         }
-        return asked;
+        return scope -> asked.apply(name, scope);
     }
 
     /** Reads what follows the word {@code property}, up to the end of the file or one of the words that start a declaration. */
-    Declaration.Property property(List<String> keywords) {
+    Template<List<Declaration.Property>> property(List<String> keywords) {
         this.keywords = keywords;
-        Name name = tokens.name();
+        DeclaredName name = new NameParser(tokens).declared();
         tokens.expect(":");
-        Declaration.Property property = property(name);
+        BiFunction<Name, Scope, Declaration.Property> claim = claim();
         if (!tokens.at(SourceToken.Kind.END) && keywords.stream().noneMatch(tokens::at)) {
             throw misplaced("the end of the property");
         }
-        return property;
+        return name.each(tokens, claim);
     }
 
     private ModelException misplaced(String expected) {
@@ -56,51 +63,66 @@ public final class PropertyParser {
                         + "while 'live x' and 'p leads to q within n' are whole properties");
     }
 
-    private Declaration.Property property(Name name) {
+    /** Reads what follows the colon. The result makes the property of a name. */
+    private BiFunction<Name, Scope, Declaration.Property> claim() {
         if (acceptPrefix("live")) {
-            return new Declaration.Property(
-                    name,
-                    new PropertyExpression.Live(tokens.at(SourceToken.Kind.STRING) ? quoted() : path()),
-                    null,
-                    null,
-                    null);
+            Template<Reference> path = tokens.at(SourceToken.Kind.STRING) ? quoted() : new NameParser(tokens).path();
+            return (name, scope) ->
+                    new Declaration.Property(name, new PropertyExpression.Live(path.in(scope)), null, null, null);
         }
-        boolean bracketed = tokens.at("(");
-        PropertyExpression formula = implication(0);
+        boolean bracketed = atStateFormula();
+        Template<PropertyExpression> formula = implication(0);
         if (!tokens.accept("leads")) {
-            return new Declaration.Property(name, formula, null, null, null);
+            return (name, scope) -> new Declaration.Property(name, unbracketed(formula.in(scope)), null, null, null);
         }
         tokens.expect("to");
-        Declaration.Property property = new Declaration.Property(
-                name, side(bracketed, formula), side(tokens.at("("), implication(0)), bound("after"), bound("within"));
-        if (property.least() == null && tokens.at("after")) {
+        Template<PropertyExpression> trigger = side(bracketed, formula);
+        Template<PropertyExpression> response = side(atStateFormula(), implication(0));
+        Optional<Template<Operand>> least = bound("after");
+        Optional<Template<Operand>> limit = bound("within");
+        if (least.isEmpty() && tokens.at("after")) {
             throw new ModelException(tokens.location(), "'after' must come before 'within'");
         }
-        return property;
+        return (name, scope) -> new Declaration.Property(
+                name,
+                trigger.in(scope),
+                response.in(scope),
+                least.map(number -> number.in(scope)).orElse(null),
+                limit.map(number -> number.in(scope)).orElse(null));
     }
 
-    private static PropertyExpression side(boolean bracketed, PropertyExpression formula) {
-        return bracketed && formula.lonePath().isPresent()
+    /** Whether a side starts so that it means a state, even if it comes to a single path. */
+    private boolean atStateFormula() {
+        return tokens.at("(") || Lookahead.atQuantifier(tokens);
+    }
+
+    private static Template<PropertyExpression> side(boolean bracketed, Template<PropertyExpression> written) {
+        return bracketed ? written.map(PropertyParser::bracketed) : written;
+    }
+
+    private static PropertyExpression bracketed(PropertyExpression formula) {
+        return formula.lonePath().isPresent()
                 ? new PropertyExpression.Bracketed((PropertyExpression.Atom) formula)
                 : formula;
     }
 
-    /** The places and transitions of a PNML net may have any name. */
-    private Reference quoted() {
-        return new Reference(List.of(tokens.string()));
+    private static PropertyExpression unbracketed(PropertyExpression formula) {
+        return formula instanceof PropertyExpression.Bracketed(PropertyExpression.Atom path) ? path : formula;
     }
 
-    private @Nullable Operand bound(String word) {
-        return tokens.accept(word) ? new NumberParser(tokens).number() : null;
+    /** The places and transitions of a PNML net may have any name. */
+    private Template<Reference> quoted() {
+        Name name = tokens.string();
+        return scope -> new Reference(List.of(name.in(scope)));
+    }
+
+    private Optional<Template<Operand>> bound(String word) {
+        return tokens.accept(word) ? Optional.of(new NumberParser(tokens).number()) : Optional.empty();
     }
 
     /** Reads what follows the word {@code fair} or {@code rare}. */
-    Declaration.Fairness fairness(String word) {
-        return new Declaration.Fairness(word.equals("rare"), path());
-    }
-
-    Reference path() {
-        return new Reference(tokens.separated(".", tokens::name));
+    Template<Declaration.Fairness> fairness(String word) {
+        return new NameParser(tokens).path().map(path -> new Declaration.Fairness(word.equals("rare"), path));
     }
 
     /** Whether a word that is not reserved starts a member of a block, and is not the name that ends the one before. */
@@ -114,55 +136,105 @@ public final class PropertyParser {
         return tokens.following().is("anytime") ? !tokens.peek(2).is("transition") : parser.operandFollows();
     }
 
-    private PropertyExpression implication(int depth) {
-        PropertyExpression left = joined(Operator.OR, "or", () -> joined(Operator.AND, "and", () -> unary(depth)));
-        return tokens.accept("implies") ? new Applied(Operator.IMPLIES, List.of(left, implication(depth + 1))) : left;
+    private Template<PropertyExpression> implication(int depth) {
+        Template<PropertyExpression> left =
+                joined(Operator.OR, "or", () -> joined(Operator.AND, "and", () -> unary(depth)));
+        return tokens.accept("implies") ? applied(Operator.IMPLIES, List.of(left, implication(depth + 1))) : left;
     }
 
-    private PropertyExpression joined(Operator operator, String word, Supplier<PropertyExpression> part) {
-        List<PropertyExpression> parts = tokens.separated(word, part);
-        return parts.size() == 1 ? parts.getFirst() : new Applied(operator, parts);
+    private Template<PropertyExpression> joined(
+            Operator operator, String word, Supplier<Template<PropertyExpression>> part) {
+        List<Template<PropertyExpression>> parts = tokens.separated(word, part);
+        return parts.size() == 1 ? parts.getFirst() : applied(operator, parts);
     }
 
-    private PropertyExpression unary(int depth) {
-        Limit.NESTING.check(depth, tokens.location());
+    private static Template<PropertyExpression> applied(Operator operator, List<Template<PropertyExpression>> parts) {
+        return Template.<PropertyExpression>list(parts).map(all -> apply(operator, all));
+    }
+
+    private static PropertyExpression apply(Operator operator, List<PropertyExpression> parts) {
+        return new Applied(
+                operator, parts.stream().map(PropertyParser::unbracketed).toList());
+    }
+
+    private static PropertyExpression junction(boolean needsAll, List<PropertyExpression> parts, Location location) {
+        return switch (parts.size()) {
+            case 0 -> new PropertyExpression.Atom(Expression.junction(needsAll, List.of(), location));
+            case 1 -> parts.getFirst();
+            default -> apply(needsAll ? Operator.AND : Operator.OR, parts);
+        };
+    }
+
+    private Template<PropertyExpression> unary(int depth) {
+        Location start = tokens.location();
+        Limit.NESTING.check(depth, start);
         if (tokens.accept("not")) {
-            return new Applied(Operator.NOT, List.of(unary(depth + 1)));
+            return applied(Operator.NOT, List.of(unary(depth + 1)));
         }
         if (tokens.accept("(")) {
-            PropertyExpression inner = implication(depth + 1);
+            Template<PropertyExpression> inner = implication(depth + 1);
             if (!tokens.accept(")")) {
                 throw misplaced("')'");
             }
             return inner;
         }
+        if (Lookahead.atQuantifier(tokens)) {
+            boolean needsAll = tokens.take().is("all");
+            return new LoopParser(tokens)
+                    .quantified(() -> implication(depth + 1))
+                    .map(parts -> junction(needsAll, parts, start));
+        }
         for (Operator prefix : PREFIXES) {
             if (acceptPrefix(prefix.name())) {
-                return new Applied(prefix, List.of(unary(depth + 1)));
+                return applied(prefix, List.of(unary(depth + 1)));
             }
         }
-        if ((tokens.at("E") || tokens.at("A")) && tokens.following().is("[")) {
+        if ((tokens.at("E") || tokens.at("A"))
+                && tokens.following().is("[")
+                && !tokens.peek(3).is("]")) {
             return until(depth);
         }
         if (acceptPrefix("in")) {
-            return new PropertyExpression.In(tokens.name());
+            Template<Name> name = new NameParser(tokens).indexed();
+            return scope -> junction(
+                    false,
+                    scope.configurations(name.in(scope)).stream()
+                            .<PropertyExpression>map(PropertyExpression.In::new)
+                            .toList(),
+                    start);
         }
         if (tokens.at(PropertyExpression.Deadlock.WORD) && !ExpressionParser.continuesTerm(tokens.following())) {
-            return new PropertyExpression.Deadlock(tokens.name());
+            Name word = tokens.name();
+            return scope -> new PropertyExpression.Deadlock(word.in(scope));
         }
         ExpressionParser atoms = new ExpressionParser(tokens);
-        return new PropertyExpression.Atom(
-                atoms.atom(() -> tokens.at(SourceToken.Kind.STRING) ? quoted() : atoms.term()));
+        return atoms.atom(() -> tokens.at(SourceToken.Kind.STRING) ? quoted()::in : atoms.term(), depth)
+                .map(test -> test instanceof Expression.Marked(Reference path)
+                                && path.location().equals(start)
+                        ? new PropertyExpression.Atom(test)
+                        : bracketed(asProperty(test)));
     }
 
-    private PropertyExpression until(int depth) {
+    /** Turns the formula of a named condition into what the same text would be in a property. */
+    private static PropertyExpression asProperty(Expression formula) {
+        return switch (formula) {
+            case Expression.Not(Expression operand) -> apply(Operator.NOT, List.of(asProperty(operand)));
+            case Expression.And(List<Expression> parts) ->
+                apply(Operator.AND, Lists.transform(parts, PropertyParser::asProperty));
+            case Expression.Or(List<Expression> parts) ->
+                apply(Operator.OR, Lists.transform(parts, PropertyParser::asProperty));
+            case Expression.Marked _, Expression.Comparison _ -> new PropertyExpression.Atom(formula);
+        };
+    }
+
+    private Template<PropertyExpression> until(int depth) {
         Operator operator = tokens.take().is("E") ? Operator.EU : Operator.AU;
         tokens.expect("[");
-        PropertyExpression through = implication(depth + 1);
+        Template<PropertyExpression> through = implication(depth + 1);
         tokens.expect("U");
-        PropertyExpression goal = implication(depth + 1);
+        Template<PropertyExpression> goal = implication(depth + 1);
         tokens.expect("]");
-        return new Applied(operator, List.of(through, goal));
+        return applied(operator, List.of(through, goal));
     }
 
     /** Takes a word if an operand follows it. */
@@ -187,10 +259,15 @@ public final class PropertyParser {
                 return tokens.peek(operand + 2).is("to");
             } else if (!isLink(next)) {
                 return !startsOperand(next)
-                        || (keywords.stream().anyMatch(next::is)
-                                && !tokens.peek(operand + 2).is(":"));
+                        || (startsDeclaration(next) && !tokens.peek(operand + 2).is(":"));
             }
         }
+    }
+
+    private boolean startsDeclaration(SourceToken token) {
+        return keywords.stream().anyMatch(token::is)
+                && !NEVER_DECISIVE.contains(token.text())
+                && !(token.is("allow") && keywords.contains("anytime"));
     }
 
     private static boolean isLink(SourceToken token) {
@@ -200,7 +277,7 @@ public final class PropertyParser {
     private static boolean startsOperand(SourceToken token) {
         return switch (token.kind()) {
             case NAME, NUMBER, STRING -> true;
-            case KEYWORD, SIGN, END -> token.is("not") || token.is("(");
+            case KEYWORD, SIGN, END -> token.is("not") || token.is("(") || token.is("all");
         };
     }
 }

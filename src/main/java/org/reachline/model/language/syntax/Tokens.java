@@ -1,12 +1,16 @@
 package org.reachline.model.language.syntax;
 
-import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.diagnostic.Spelling;
 
@@ -19,6 +23,13 @@ final class Tokens {
     private final List<SourceToken> ahead = new ArrayList<>();
 
     private int passed;
+
+    private long taken;
+    private int nesting;
+    private SizeUses sizeUses = new SizeUses();
+
+    /** Receives each name that is taken, unless it is null. */
+    private @Nullable Set<String> nameCollector;
 
     Tokens(String file, byte[] bytes) {
         lexer = new Lexer(file, bytes);
@@ -33,18 +44,96 @@ final class Tokens {
         return current.is(word);
     }
 
+    boolean atOneOf(Set<String> words) {
+        return !at(SourceToken.Kind.STRING) && words.contains(current.text());
+    }
+
+    String text() {
+        return current.text();
+    }
+
+    /** Counts the tokens that have been taken, and a long one as several. */
+    long taken() {
+        return taken;
+    }
+
+    /** Parses something one level deeper, among loops and numbers. */
+    <T> T nested(Supplier<T> parser) {
+        Limit.NESTING.check(++nesting, location());
+        T parsed = parser.get();
+        nesting--;
+        return parsed;
+    }
+
+    /** Starts a new record of the names that decide sizes. */
+    SizeUses collectSizeUses() {
+        sizeUses = new SizeUses();
+        return sizeUses;
+    }
+
+    /** Parses an index, a range or a test of numbers. */
+    <T> T sizing(Supplier<T> parser) {
+        return collectingNames(sizeUses.names(), parser);
+    }
+
+    /** Parses an argument of an instance. */
+    <T> T argument(Name module, int position, Supplier<T> parser) {
+        Set<String> names = new HashSet<>();
+        T parsed = collectingNames(names, parser);
+        if (!names.isEmpty()) {
+            sizeUses.arguments().add(new SizeUses.Argument(module.text(), position, names));
+        }
+        return parsed;
+    }
+
+    private <T> T collectingNames(Set<String> names, Supplier<T> parser) {
+        Set<String> outer = nameCollector;
+        nameCollector = names;
+        T parsed = parser.get();
+        nameCollector = outer;
+        return parsed;
+    }
+
+    /** Whether the bracket or parenthesis that opens here has such a token inside it. */
+    boolean encloses(Predicate<SourceToken> wanted) {
+        return encloses(wanted, Integer.MAX_VALUE);
+    }
+
+    /** The same, without looking into further brackets. */
+    boolean enclosesAtTopLevel(Predicate<SourceToken> wanted) {
+        return encloses(wanted, 1);
+    }
+
+    private boolean encloses(Predicate<SourceToken> wanted, int deepest) {
+        for (int distance = 1, depth = 1; depth > 0; distance++) {
+            SourceToken token = peek(distance);
+            if (depth <= deepest && wanted.test(token)) {
+                return true;
+            } else if (token.is("[") || token.is("(")) {
+                Limit.NESTING.check(depth++ - 1, token.location());
+            } else if (token.is("]") || token.is(")") || token.kind() == SourceToken.Kind.END) {
+                depth--;
+            }
+        }
+        return false;
+    }
+
     Location location() {
         return current.location();
     }
 
     SourceToken take() {
-        SourceToken taken = current;
+        SourceToken token = current;
+        taken += 1 + token.text().length() / Name.CHARACTERS_PER_TOKEN;
+        if (nameCollector != null && token.kind() == SourceToken.Kind.NAME) {
+            nameCollector.add(token.text());
+        }
         current = following();
         if (++passed == ahead.size()) {
             ahead.clear();
             passed = 0;
         }
-        return taken;
+        return token;
     }
 
     /** Returns the token after the current one. */
@@ -70,14 +159,17 @@ final class Tokens {
 
     /** Takes one of some keywords or signs and returns it. */
     String expect(String... words) {
+        return expect(Arrays.asList(words));
+    }
+
+    String expect(List<String> words) {
         for (String word : words) {
             if (accept(word)) {
                 return word;
             }
         }
-        String choices =
-                Arrays.stream(words).collect(Collectors.joining("', '", words.length > 1 ? "one of '" : "'", "'"));
-        String hint = at(SourceToken.Kind.NAME) ? Spelling.suggestion(current.text(), List.of(words)) : "";
+        String choices = words.stream().collect(Collectors.joining("', '", words.size() > 1 ? "one of '" : "'", "'"));
+        String hint = at(SourceToken.Kind.NAME) ? Spelling.suggestion(current.text(), words) : "";
         throw new ModelException(location(), "expected " + choices + " but found " + current.describe() + hint);
     }
 
@@ -105,6 +197,11 @@ final class Tokens {
         return text(SourceToken.Kind.NAME, "a name");
     }
 
+    /** Returns the current token as a name, without taking it. */
+    Name upcomingName() {
+        return new Name(text(), location());
+    }
+
     Name string() {
         return text(SourceToken.Kind.STRING, "a file name in double quotes");
     }
@@ -115,27 +212,6 @@ final class Tokens {
         }
         SourceToken token = take();
         return new Name(token.text(), token.location());
-    }
-
-    /** Reads {@code NAME [ "." NAME ]}. */
-    Reference reference() {
-        Name first = name();
-        return new Reference(accept(".") ? List.of(first, name()) : List.of(first));
-    }
-
-    /** Reads an integer, or the name of a parameter or constant. */
-    Operand numeralOrName() {
-        if (at(SourceToken.Kind.NAME)) {
-            return new Reference(List.of(name()));
-        }
-        if (!at(SourceToken.Kind.NUMBER)) {
-            throw unexpected("a name or a number");
-        }
-        Integer value = Ints.tryParse(current.text());
-        if (value == null) {
-            throw unexpected("a whole number from 0 to " + Integer.MAX_VALUE);
-        }
-        return new Numeral(value, take().location());
     }
 
     /** Reads one item or more, with a separator between them. */

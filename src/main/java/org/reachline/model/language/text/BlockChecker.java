@@ -35,6 +35,7 @@ final class BlockChecker {
         block.transitions.values().forEach(this::transition);
         block.outputs.values().forEach(this::output);
         block.invariants.values().forEach(invariant -> resolver.formula(invariant.formula()));
+        block.mayNeverFire.forEach(name -> resolver.local(name, "transition", Member.Transition.class::isInstance));
         new PropertyChecker(resolver).check();
         connections();
     }
@@ -42,13 +43,8 @@ final class BlockChecker {
     private void instance(Member.Instance instance) {
         int parameters = modules.get(instance.module()).parameters.size();
         if (instance.arguments().size() != parameters) {
-            throw instance.module()
-                    .error("module %s takes %s %s, not %s"
-                            .formatted(
-                                    instance.module(),
-                                    parameters,
-                                    parameters == 1 ? "argument" : "arguments",
-                                    instance.arguments().size()));
+            throw Member.Instance.wrongArguments(
+                    instance.module(), parameters, instance.arguments().size());
         }
         instance.arguments().forEach(resolver::number);
     }

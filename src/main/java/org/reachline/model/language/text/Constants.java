@@ -2,26 +2,26 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
-import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
-import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 
-/** The constants of all files, and the arithmetic on numbers. Not thread-safe. */
+/** The constants of all files, or their values in a configuration that sets some. Not thread-safe. */
 final class Constants {
-    /** Stands for an argument while its module is checked on its own, and for all that is worked out from it. */
-    static final int UNKNOWN = -1;
-
     private final Namespace<Declaration.Constant> declared = new Namespace<>("constant");
     private final Map<String, Integer> values = new HashMap<>();
+    private final Map<String, Numeral.Dimension> dimensions = new HashMap<>();
 
     void declare(Declaration.Constant constant) {
         declared.declare(constant.name(), constant);
@@ -42,8 +42,34 @@ final class Constants {
                         .error("a constant is defined through itself: "
                                 + DependencyOrder.describe(
                                         cycle, index -> at(index).name().text())));
-        partsFirst.forEach(
-                index -> values.put(at(index).name().text(), evaluate(at(index).value(), this::value)));
+        for (int index : partsFirst) {
+            Declaration.Constant constant = at(index);
+            values.put(constant.name().text(), Arithmetic.evaluate(constant.value(), this::value));
+            dimensions.put(constant.name().text(), UnitChecker.dimension(constant.value(), this::dimension));
+        }
+    }
+
+    /** Returns the constants of a configuration with these members. They are this object if it sets none. */
+    Constants in(List<Member> configuration, LimitedTotal budget) {
+        Map<String, Member.Assignment> assignments = Maps.uniqueIndex(
+                Iterables.filter(configuration, Member.Assignment.class),
+                line -> line.constant().text());
+        if (assignments.isEmpty()) {
+            return this;
+        }
+        Constants own = new Constants();
+        for (Declaration.Constant constant : declared.values()) {
+            Member.Assignment line = assignments.get(constant.name().text());
+            own.declare(line == null ? constant : new Declaration.Constant(line.constant(), line.value()));
+            budget.spend(constant.value().terms().count(), constant.name().location());
+        }
+        own.resolve();
+        return own;
+    }
+
+    /** A name that is no constant is taken for a place. */
+    Numeral.Dimension dimension(Name name) {
+        return dimensions.getOrDefault(name.text(), Numeral.Dimension.COUNT);
     }
 
     private Declaration.Constant at(int index) {
@@ -60,48 +86,5 @@ final class Constants {
 
     int value(Name constant) {
         return requireNonNull(values.get(constant.text()));
-    }
-
-    /** Returns a number's value, or {@link #UNKNOWN}. Throws {@link ModelException} if it is out of range. */
-    static int evaluate(Operand number, ToIntFunction<Name> names) {
-        return switch (number) {
-            case Numeral literal -> literal.value();
-            case Reference name -> names.applyAsInt(name.first());
-            case Arithmetic arithmetic -> checked(arithmetic, names);
-        };
-    }
-
-    private static int checked(Arithmetic number, ToIntFunction<Name> names) {
-        if (number.terms().anyMatch(term -> evaluate(term, names) == UNKNOWN)) {
-            return UNKNOWN;
-        }
-        String outcome;
-        try {
-            long value = calculate(number, names);
-            if (value >= 0 && value <= Integer.MAX_VALUE) {
-                return (int) value;
-            }
-            outcome = "comes to " + value;
-        } catch (ArithmeticException overflow) {
-            outcome = "is too large to work out";
-        }
-        throw new ModelException(
-                number.location(), "this number " + outcome + ", but must be from 0 to " + Integer.MAX_VALUE);
-    }
-
-    private static long calculate(Operand number, ToIntFunction<Name> names) {
-        if (!(number instanceof Arithmetic arithmetic)) {
-            return evaluate(number, names);
-        }
-        long value = calculate(arithmetic.first(), names);
-        for (Arithmetic.Operation operation : arithmetic.rest()) {
-            long right = calculate(operation.operand(), names);
-            value = switch (operation.operator()) {
-                case PLUS -> Math.addExact(value, right);
-                case MINUS -> Math.subtractExact(value, right);
-                case TIMES -> Math.multiplyExact(value, right);
-            };
-        }
-        return value;
     }
 }

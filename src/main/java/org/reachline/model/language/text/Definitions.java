@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,11 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -33,6 +37,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
         constants.resolve();
         PathRenames paths = new PathRenames(declarations);
         Map<Title, Definition> blocks = new LinkedHashMap<>();
+        Map<String, Constants> inConfigurations = new HashMap<>();
+        LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
         for (Declaration declaration : declarations) {
             if (declaration instanceof Declaration.ModuleType(Name name, List<Member> members)) {
                 blocks.put(
@@ -46,24 +52,28 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                                         renames.row(name.text()),
                                         paths.inModule(name.text(), renames))));
             } else if (declaration instanceof Declaration.Configuration(Name name, Name base, List<Member> members)) {
+                Constants own = constants.in(members, budget);
+                inConfigurations.put(name.text(), own);
                 blocks.put(
                         new Title("configuration", name.text()),
                         block(
                                 members,
                                 base,
                                 renames -> new MemberText(
-                                        members, constants, Map.of(), paths.inConfiguration(name.text(), renames))));
+                                        members, own, Map.of(), paths.inConfiguration(name.text(), renames))));
             }
         }
         return new Definitions(
                 blocks,
-                new Definition(List.of(), renames -> outside(declarations, constants, paths, renames)),
+                new Definition(
+                        List.of(), renames -> outside(declarations, constants, inConfigurations, paths, renames)),
                 new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants));
     }
 
     private static Map<String, String> outside(
             List<Declaration> declarations,
             Constants constants,
+            Map<String, Constants> inConfigurations,
             PathRenames paths,
             Table<String, String, String> renames) {
         MemberText text = new MemberText(List.of(), constants, Map.of(), paths.atTopLevel(renames));
@@ -77,7 +87,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                                     change,
                                     new MemberText(
                                             List.of(),
-                                            constants,
+                                            inConfigurations.getOrDefault(
+                                                    change.source().text(), constants),
                                             Map.of(),
                                             paths.inConfiguration(
                                                     change.source().text(), renames))));
@@ -91,7 +102,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                     outside.put("property " + property.name().text(), " : " + text.property(property));
                 case Declaration.Fairness line ->
                     outside.put(text.of(new Member.LocalFairness(line)).getKey(), "");
-                case Declaration.Import _, Declaration.ModuleType _, Declaration.Configuration _ -> {}
+                case Declaration.Unit(ClockUnit unit) -> outside.put("unit", " " + unit);
+                case Declaration.ModuleType _, Declaration.Configuration _ -> {}
             }
         }
         return outside;
@@ -151,12 +163,13 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
 
     private static String describe(Declaration.Switch change, MemberText text) {
         String guard = text.formula(change.guard());
-        String kept = change.keepsAll()
+        String kept = change.keep().all()
                 ? "all"
-                : change.kept().stream().map(Name::text).sorted().collect(joining(", "));
+                : change.keep().instances().stream().map(Name::text).sorted().collect(joining(", "));
         return (change.urgent() ? " (urgent)" : "") + " : " + change.source().text() + " -> "
                 + change.target().text()
                 + (guard.isEmpty() ? "" : " when " + guard)
-                + (kept.isEmpty() ? "" : " keep " + kept);
+                + (kept.isEmpty() ? "" : " keep " + kept)
+                + (change.keep().onlyChangedClocks() ? " restarting changed clocks" : "");
     }
 }

@@ -19,7 +19,7 @@ public final class DependencyOrder {
     private DependencyOrder() {}
 
     /** Returns all that the roots reach. For a cycle, throws what {@code onCycle} makes of its members. */
-    static <T> Set<T> of(
+    public static <T> Set<T> of(
             Iterable<T> roots, Function<T, List<T>> dependencies, Function<List<T>, ModelException> onCycle) {
         Set<T> order = new LinkedHashSet<>();
         Optional<List<T>> cycle = sort(roots, dependencies, order);
@@ -61,7 +61,7 @@ public final class DependencyOrder {
     }
 
     /** Writes a cycle as {@code a -> b -> a}, shortened if it is long. */
-    static <T> String describe(List<T> cycle, Function<T, String> name) {
+    public static <T> String describe(List<T> cycle, Function<T, String> name) {
         return cycle.stream().limit(LONGEST_CYCLE_SHOWN).map(name).collect(Collectors.joining(" -> "))
                 + (cycle.size() > LONGEST_CYCLE_SHOWN ? " -> ... -> " : " -> ")
                 + name.apply(cycle.getFirst());

@@ -8,6 +8,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.reachline.model.Location;
+import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
@@ -17,16 +19,25 @@ import org.reachline.model.language.syntax.Name;
  *
  * @param waivedIn the names of the configurations in which each is waived alone
  * @param denied the kinds of warning that are findings
+ * @param mayNeverFire the transitions that get no warning if they never fire
  */
 public record FindingRules(
-        Set<Allowance> waived, ImmutableSetMultimap<Allowance, String> waivedIn, Set<Allowance> denied) {
-    public static final FindingRules DEFAULT = new FindingRules(Set.of(), ImmutableSetMultimap.of(), Set.of());
+        Set<Allowance> waived,
+        ImmutableSetMultimap<Allowance, String> waivedIn,
+        Set<Allowance> denied,
+        Set<DeclaredTransition> mayNeverFire) {
+    /** One instance's copy of a transition. The location tells it from that of another module under the same path. */
+    public record DeclaredTransition(String path, Location location) {}
+
+    public static final FindingRules DEFAULT =
+            new FindingRules(Set.of(), ImmutableSetMultimap.of(), Set.of(), Set.of());
 
     private static final String BUILT_IN = "built-in property or kind of warning";
 
     static FindingRules of(
             List<Declaration.Allow> allows,
             List<Declaration.Deny> denials,
+            Set<DeclaredTransition> mayNeverFire,
             Namespace<Declaration.Configuration> configurations) {
         Set<Allowance> waived = EnumSet.noneOf(Allowance.class);
         ImmutableSetMultimap.Builder<Allowance, String> waivedIn = ImmutableSetMultimap.builder();
@@ -58,7 +69,11 @@ public record FindingRules(
             }
             denied.add(kind);
         }
-        return new FindingRules(Sets.immutableEnumSet(waived), waivedIn.build(), Sets.immutableEnumSet(denied));
+        return new FindingRules(
+                Sets.immutableEnumSet(waived),
+                waivedIn.build(),
+                Sets.immutableEnumSet(denied),
+                Set.copyOf(mayNeverFire));
     }
 
     /** Whether it can only mean a property of a module or configuration. */
@@ -85,6 +100,10 @@ public record FindingRules(
 
     public boolean allows(Allowance what, String configuration) {
         return allows(what) || waivedIn.containsEntry(what, configuration);
+    }
+
+    public boolean allowsNeverFiring(Transition transition) {
+        return mayNeverFire.contains(new DeclaredTransition(transition.name(), transition.location()));
     }
 
     private static Allowance oneOf(Set<Allowance> choices, Name name, String kind) {

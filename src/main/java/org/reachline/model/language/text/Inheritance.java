@@ -44,22 +44,16 @@ final class Inheritance {
                 index -> Stream.ofNullable(declared.values().get(index).base())
                         .map(declared::indexOf)
                         .toList(),
-                cycle -> declared.values()
-                        .get(cycle.getFirst())
-                        .name()
-                        .error("a configuration extends itself: "
-                                + DependencyOrder.describe(
-                                        cycle,
-                                        index -> declared.values()
-                                                .get(index)
-                                                .name()
-                                                .text())));
+                _ -> {
+                    throw new IllegalStateException("the expansion has refused each cycle");
+                });
         LimitedTotal inherited = new LimitedTotal(Limit.ELEMENTS);
         Namespace<MemberBlock> resolved = new Namespace<>("configuration");
         for (int index : basesFirst) {
             Declaration.Configuration configuration = declared.values().get(index);
             Name base = configuration.base();
-            MemberBlock own = new MemberBlock(configuration.name(), configuration.members(), constants);
+            MemberBlock own = new MemberBlock(
+                    configuration.name(), configuration.members(), constants.in(configuration.members(), inherited));
             MemberBlock block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
             check.accept(block);
             resolved.declare(block.name, block);
@@ -119,7 +113,7 @@ final class Inheritance {
             }
         }
         members.addAll(own.connections.values());
-        return new MemberBlock(own.name, members, constants);
+        return new MemberBlock(own.name, members, own.constants);
     }
 
     /** Returns the invariants or the properties of a configuration, and notes each whose loss may be an oversight. */

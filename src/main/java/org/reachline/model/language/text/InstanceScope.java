@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -19,6 +20,10 @@ final class InstanceScope {
     final String prefix;
 
     final List<Integer> arguments;
+
+    /** Those of its configuration. */
+    final Constants constants;
+
     final List<InstanceScope> children = new ArrayList<>();
     final int firstPlace;
     final int firstTransition;
@@ -26,10 +31,11 @@ final class InstanceScope {
     final int endPlace;
 
     private final int endTransition;
+    private @Nullable InstanceNumbers numbers;
 
     /** Expands a checked configuration. The budget pays for long paths, which its count of elements does not cover. */
     InstanceScope(Namespace<MemberBlock> modules, MemberBlock configuration, LimitedTotal budget) {
-        this(modules, configuration, configuration.name, "", List.of(), 0, 0, budget);
+        this(modules, configuration, configuration.name, "", List.of(), configuration.constants, 0, 0, budget);
     }
 
     private InstanceScope(
@@ -38,6 +44,7 @@ final class InstanceScope {
             Name name,
             String prefix,
             List<Integer> arguments,
+            Constants constants,
             int firstPlace,
             int firstTransition,
             LimitedTotal budget) {
@@ -49,6 +56,7 @@ final class InstanceScope {
         this.name = name;
         this.prefix = prefix;
         this.arguments = arguments;
+        this.constants = constants;
         this.firstPlace = firstPlace;
         this.firstTransition = firstTransition;
         int nextPlace = firstPlace + block.places.size();
@@ -59,7 +67,8 @@ final class InstanceScope {
                     modules.get(instance.module()),
                     instance.name(),
                     prefix + instance.name().text() + ".",
-                    block.values(instance.arguments(), arguments),
+                    block.values(instance.arguments(), arguments, constants),
+                    constants,
                     nextPlace,
                     nextTransition,
                     budget);
@@ -87,7 +96,14 @@ final class InstanceScope {
     }
 
     int value(Operand number) {
-        return block.value(number, arguments);
+        return block.value(number, arguments, constants);
+    }
+
+    InstanceNumbers numbers() {
+        if (numbers == null) {
+            numbers = new InstanceNumbers(this);
+        }
+        return numbers;
     }
 
     int place(Name place) {

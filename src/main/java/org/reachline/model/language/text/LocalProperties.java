@@ -64,7 +64,8 @@ final class LocalProperties {
                     .names()
                     .forEach(name ->
                             values.put(name, scope.arguments.get(values.size()).toString()));
-            return scope.prefix + " " + scope.block.text(values).property(declared);
+            return scope.prefix + " "
+                    + scope.block.text(values, scope.constants).property(declared);
         }
     }
 
@@ -75,6 +76,13 @@ final class LocalProperties {
         IdentityHashMap<Declaration.Property, Declaration.Property> plain = new IdentityHashMap<>();
         for (int index = 0; index < wirings.size(); index++) {
             Map<String, Site> sites = new LinkedHashMap<>();
+            if (index > 0
+                    && !wirings.get(index)
+                            .root()
+                            .constants
+                            .equals(wirings.get(index - 1).root().constants)) {
+                plain.clear();
+            }
             // An inherited property may name an instance that has been replaced.
             wirings.get(index).root().block.properties.values().forEach(member -> plain.remove(member.declared()));
             wirings.get(index)

@@ -30,6 +30,7 @@ final class MemberBlock {
     final Namespace<Member.Invariant> invariants = new Namespace<>("invariant");
     final Namespace<Member.LocalProperty> properties = new Namespace<>("property");
     final List<Declaration.Fairness> fairness = new ArrayList<>();
+    final List<Name> mayNeverFire = new ArrayList<>();
     final Namespace<Name> removedProperties = new Namespace<>("removal");
     final Namespace<Member.Removal> removals = new Namespace<>("removal");
     final Namespace<Name> removedInvariants = new Namespace<>("removal");
@@ -55,6 +56,8 @@ final class MemberBlock {
                 case Member.Invariant invariant -> invariants.declare(invariant.name(), invariant);
                 case Member.LocalProperty property -> properties.declare(property.name(), property);
                 case Member.LocalFairness(Declaration.Fairness line) -> fairness.add(line);
+                case Member.MayNeverFire(Name transition) -> mayNeverFire.add(transition);
+                case Member.Assignment _ -> {} // The constants have it.
                 case Member.PropertyRemoval(Name property) -> removedProperties.declare(property, property);
                 case Member.Removal removal -> removals.declare(removal.instance(), removal);
                 case Member.InvariantRemoval(Name invariant) -> removedInvariants.declare(invariant, invariant);
@@ -73,11 +76,11 @@ final class MemberBlock {
         return outputs.has(output) && outputs.get(output) instanceof Member.ConditionOutput;
     }
 
-    /** Returns the value of a number in an instance of this block. A parameter hides a constant of its name. */
-    int value(Operand number, List<Integer> arguments) {
+    /** Returns the value of a number in an instance, given its configuration's constants. A parameter hides a constant of its name. */
+    int value(Operand number, List<Integer> arguments, Constants constants) {
         return number instanceof Numeral literal
                 ? literal.value()
-                : Constants.evaluate(
+                : Arithmetic.evaluate(
                         number,
                         term -> parameters.has(term) ? arguments.get(parameters.indexOf(term)) : constants.value(term));
     }
@@ -89,6 +92,10 @@ final class MemberBlock {
 
     /** Returns a writer of its members, which puts some values for their parameters. */
     MemberText text(Map<String, String> values) {
+        return text(values, constants);
+    }
+
+    MemberText text(Map<String, String> values, Constants constants) {
         return new MemberText(List.copyOf(locals.values()), constants, values);
     }
 
@@ -102,8 +109,10 @@ final class MemberBlock {
                 .sum();
     }
 
-    List<Integer> values(List<Operand> numbers, List<Integer> arguments) {
-        return numbers.stream().map(number -> value(number, arguments)).toList();
+    List<Integer> values(List<Operand> numbers, List<Integer> arguments, Constants constants) {
+        return numbers.stream()
+                .map(number -> value(number, arguments, constants))
+                .toList();
     }
 
     /** Counts the elements that one instance adds to a flattened model, not counting the instances inside it. */
@@ -142,7 +151,7 @@ final class MemberBlock {
         for (Member.LocalProperty property : properties.values()) {
             elements += 1 + property.declared().operands().count();
         }
-        elements += fairness.size();
+        elements += fairness.size() + mayNeverFire.size();
         for (Set<String> names :
                 List.of(locals.names(), invariants.names(), properties.names(), connections.keySet())) {
             for (String text : names) {

@@ -81,6 +81,9 @@ final class MemberText {
             case Member.LocalFairness(Declaration.Fairness line) ->
                 Map.entry((line.rare() ? "rare " : "fair ") + path(line.transition()), "");
             case Member.PropertyRemoval(Name property) -> Map.entry("remove property " + property.text(), "");
+            case Member.Assignment(Name constant, Operand value) ->
+                Map.entry("set " + constant.text(), " = " + number(value));
+            case Member.MayNeverFire(Name transition) -> Map.entry("allow never_fires for " + local(transition), "");
             case Member.Connection connection -> Map.entry("connect " + connection.text(), "");
             case Member.Disconnection(Member.Connection connection) -> Map.entry("disconnect " + connection.text(), "");
             case Member.Removal(Name instance) -> Map.entry("remove " + instance.text(), "");
@@ -154,6 +157,8 @@ final class MemberText {
     private String condition(Member.Condition condition) {
         return switch (condition) {
             case Member.Test test -> test(test);
+            case Member.Junction(boolean needsAll, List<Member.Condition> parts)
+            when !needsAll && parts.isEmpty() -> "(never)";
             case Member.Junction(boolean needsAll, List<Member.Condition> parts) ->
                 sorted(
                         parts,
@@ -182,7 +187,7 @@ final class MemberText {
 
     String number(Operand number) {
         return number.terms().allMatch(this::isKnown)
-                ? Integer.toString(Constants.evaluate(number, constants::value))
+                ? Integer.toString(Arithmetic.evaluate(number, constants::value))
                 : unevaluated(number);
     }
 
@@ -226,6 +231,7 @@ final class MemberText {
             case PLUS -> " + ";
             case MINUS -> " - ";
             case TIMES -> " * ";
+            case MODULO -> " mod ";
         };
     }
 

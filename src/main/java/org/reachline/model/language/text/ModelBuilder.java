@@ -6,6 +6,7 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -50,6 +52,8 @@ public final class ModelBuilder {
     private final List<RequiredEvent> requiredEvents = new ArrayList<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
     private final EventReceivers receivers = new EventReceivers(budget);
+    private final Set<FindingRules.DeclaredTransition> mayNeverFire = new HashSet<>();
+    private @Nullable ClockUnit unit;
 
     public void add(Declaration declaration) {
         switch (declaration) {
@@ -63,7 +67,7 @@ public final class ModelBuilder {
             case Declaration.Deny deny -> denials.add(deny);
             case Declaration.Property property -> properties.declare(property.name(), property);
             case Declaration.Fairness line -> fairness.add(line);
-            case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
+            case Declaration.Unit stated -> unit = stated.unit();
         }
     }
 
@@ -83,6 +87,7 @@ public final class ModelBuilder {
             openInputs.addAll(signals.openInputs(nets.size()));
             requiredEvents.addAll(receivers.in(nets.size(), root, signals));
             roots.declare(block.name, root);
+            root.forEach(this::noteIdleTransitions);
             wirings.add(signals);
             nets.add(new Flattener(root, signals).flatten());
         }
@@ -90,22 +95,34 @@ public final class ModelBuilder {
         List<Switch> changes = new ArrayList<>();
         for (Declaration.Switch declared : switches.values()) {
             changes.add(flattener.flatten(declared));
+            UnitChecker.checkCounts(declared.guard().operands(), roots.get(declared.source()).constants);
             unkeptInstances.addAll(flattener.unkept(declared, changes.getLast()));
         }
-        return new Model(nets, changes, rules, settings.initial(blocks));
+        return new Model(nets, changes, rules, settings.initial(blocks), unit);
+    }
+
+    private void noteIdleTransitions(InstanceScope scope) {
+        for (Name name : scope.block.mayNeverFire) {
+            mayNeverFire.add(new FindingRules.DeclaredTransition(
+                    scope.prefix + name.text(),
+                    scope.block.transitions.get(name).name().location()));
+        }
     }
 
     /**
      * Returns the properties that tasks judge: {@code fair_path_exists} and the model's own. A query takes the place of those and comes
      * first, and {@code fair_path_exists} follows if fairness bears on it.
      */
-    public List<Property> properties(Model model, @Nullable String query) {
+    public List<Property> properties(Model model, Declaration.@Nullable Property query) {
         PropertyResolver resolver = new PropertyResolver(model, constants, wirings);
         FairnessResolver lines = new FairnessResolver(model, wirings, fairness, resolver);
         ClaimScope scope = lines.scope();
         List<Property> all = new ArrayList<>();
         properties.values().forEach(declared -> all.add(resolver.resolve(declared, scope)));
 
+        if (unit != null) {
+            properties.values().forEach(declared -> UnitChecker.check(declared, constants));
+        }
         List<Declaration.Allow> waivers =
                 allows.stream().filter(FindingRules::waivesProperty).toList();
         all.addAll(new LocalProperties(model, wirings, waivers).resolve(scope));
@@ -113,11 +130,21 @@ public final class ModelBuilder {
         waivers.forEach(waiver -> assumptions.add(new Assumption(
                 "allow " + waiver.name().text(),
                 requireNonNull(waiver.configuration()).text())));
+        if (findingRules().denied().contains(Allowance.NEVER_FIRES)) {
+            mayNeverFire.stream()
+                    .map(transition -> "allow never_fires for " + transition.path())
+                    .distinct()
+                    .sorted()
+                    .forEach(line -> assumptions.add(new Assumption(line, null)));
+        }
         if (query == null) {
             all.addAll(0, lines.fairPathExists(findingRules(), all));
             return all;
         }
         List<Property> asked = new ArrayList<>(List.of(resolver.query(query, scope)));
+        if (unit != null) {
+            UnitChecker.check(query, constants);
+        }
         if (asked.getFirst().claim().scope().hasFairness()) {
             asked.addAll(lines.fairPathExists(findingRules(), asked));
         }
@@ -178,15 +205,19 @@ public final class ModelBuilder {
     }
 
     public FindingRules findingRules() {
-        return FindingRules.of(allows, denials, configurations);
+        return FindingRules.of(allows, denials, mayNeverFire, configurations);
     }
 
     private Namespace<MemberBlock> checkedConfigurations() {
         Hierarchy hierarchy = new Hierarchy(modules);
         NumberChecker numbers = new NumberChecker(modules);
+        UnitChecker units = new UnitChecker(modules);
         Consumer<MemberBlock> check = block -> {
             new BlockChecker(modules, block).check();
             numbers.check(block);
+            if (unit != null) {
+                units.check(block);
+            }
         };
         hierarchy.partsFirst().forEach(check);
         return inheritance.resolve(configurations, configuration -> {

@@ -59,6 +59,7 @@ final class ModuleGraph {
         block.invariants.values().forEach(rule -> addFormula(member(rule, "invariant"), rule.formula()));
         block.properties.values().forEach(property -> addProperty(property.declared()));
         block.fairness.forEach(line -> use(member(line, line.rare() ? "rare" : "fair"), local(line.transition())));
+        block.mayNeverFire.forEach(name -> use(member(name, "may never fire"), block.transitions.get(name)));
         for (Member.Connection connection : block.connections.values()) {
             int vertex = member(connection, "connect");
             use(vertex, signal(connection.source()));
@@ -193,7 +194,7 @@ final class ModuleGraph {
                 }
             }
             case Reference name when block.parameters.has(name.first()) -> use(part(parent, role), local(name));
-            default -> part(parent, role + " " + block.value(number, List.of()));
+            default -> part(parent, role + " " + block.value(number, List.of(), block.constants));
         }
     }
 

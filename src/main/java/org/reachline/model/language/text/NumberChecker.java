@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
@@ -19,7 +20,11 @@ final class NumberChecker {
     private final Set<Use> checked = new HashSet<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
-    private record Use(MemberBlock block, List<Integer> arguments) {}
+    private record Use(MemberBlock block, List<Integer> arguments, Constants constants) {
+        int value(Operand number) {
+            return block.value(number, arguments, constants);
+        }
+    }
 
     NumberChecker(Namespace<MemberBlock> modules) {
         this.modules = modules;
@@ -27,7 +32,9 @@ final class NumberChecker {
 
     /** The block's nesting must be known to be finite and within the limit. */
     void check(MemberBlock block) {
-        check(new Use(block, Collections.nCopies(block.parameters.size(), Constants.UNKNOWN)), block.name);
+        check(
+                new Use(block, Collections.nCopies(block.parameters.size(), Arithmetic.UNKNOWN), block.constants),
+                block.name);
     }
 
     private void check(Use use, Name user) {
@@ -53,19 +60,22 @@ final class NumberChecker {
         }
         for (Member.Instance instance : block.instances.values()) {
             check(
-                    new Use(modules.get(instance.module()), block.values(instance.arguments(), use.arguments())),
+                    new Use(
+                            modules.get(instance.module()),
+                            block.values(instance.arguments(), use.arguments(), use.constants()),
+                            use.constants()),
                     instance.name());
         }
     }
 
     private static void check(Member.Arc arc, Use use, Name user) {
         MemberBlock block = use.block();
-        if (block.value(arc.weight(), use.arguments()) == 0) {
+        if (use.value(arc.weight()) == 0) {
             throw error(arc.weight(), "a weight must be at least 1, not 0", block, user);
         }
-        int earliest = block.value(arc.earliest(), use.arguments());
-        int latest = arc.latest() == null ? Constants.UNKNOWN : block.value(arc.latest(), use.arguments());
-        if (latest != Constants.UNKNOWN && earliest > latest) {
+        int earliest = use.value(arc.earliest());
+        int latest = arc.latest() == null ? Arithmetic.UNKNOWN : use.value(arc.latest());
+        if (latest != Arithmetic.UNKNOWN && earliest > latest) {
             throw error(
                     arc.earliest(),
                     "the interval [" + earliest + ", " + latest + "] ends before it starts",
@@ -76,7 +86,7 @@ final class NumberChecker {
 
     private static void checkRange(@Nullable Operand number, Use use) {
         if (number != null) {
-            var _ = use.block().value(number, use.arguments());
+            var _ = use.value(number);
         }
     }
 

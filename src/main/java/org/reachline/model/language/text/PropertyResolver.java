@@ -24,12 +24,12 @@ import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.diagnostic.Spelling;
+import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.PropertyExpression;
-import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Reference;
 import org.reachline.model.language.text.ConfigurationNames.Kind;
 
@@ -61,9 +61,7 @@ public final class PropertyResolver implements PropertyNames {
     }
 
     /** Returns the property that counts the states of a formula, or that judges a {@code live} or a {@code leads to}. */
-    public Property query(String text, ClaimScope fairness) {
-        Limit.TEXT_BYTES.check(text.length(), Property.QUERY);
-        Declaration.Property asked = PropertyParser.query(new Name(Property.QUERY, Property.QUERY_LOCATION), text);
+    public Property query(Declaration.Property asked, ClaimScope fairness) {
         if (asked.response() != null || asked.formula() instanceof PropertyExpression.Live) {
             return resolve(asked, fairness);
         }
@@ -73,7 +71,7 @@ public final class PropertyResolver implements PropertyNames {
     }
 
     Property resolve(Declaration.Property declared, ClaimScope fairness) {
-        Claim claim = sides(declared).claim(declared, number -> Constants.evaluate(number, this::constant), fairness);
+        Claim claim = sides(declared).claim(declared, number -> Arithmetic.evaluate(number, this::constant), fairness);
         Declaration.Property plain = declared.withoutIdleBrackets(
                 path -> meanings.stream().anyMatch(own -> own.kindOf(path, true) == Kind.STEP));
         return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(plain));
@@ -221,7 +219,7 @@ public final class PropertyResolver implements PropertyNames {
             if (operand instanceof Reference path && !isConstant(path)) {
                 own.place(path).ifPresent(summed::add);
             } else {
-                constant += Constants.evaluate(operand, constants::value);
+                constant += Arithmetic.evaluate(operand, constants::value);
             }
         }
         return new Formula.Sum(List.copyOf(summed), constant);

@@ -26,14 +26,18 @@ record Switches(
         List<Switch.KeptPlace> places = new ArrayList<>();
         for (Name instance : keptInstances(declared, source, target)) {
             InstanceScope from = source.child(instance);
-            boolean keepsClocks = alike(from, target.child(instance));
-            int shift = target.child(instance).firstPlace - from.firstPlace;
+            InstanceScope to = target.child(instance);
+            boolean keepsClocks = alike(from, to);
+            int shift = to.firstPlace - from.firstPlace;
             budget.spend(from.endPlace - from.firstPlace, declared.name().location());
             for (int place = from.firstPlace; place < from.endPlace; place++) {
-                places.add(new Switch.KeptPlace(place, place + shift, keepsClocks));
+                boolean runsOn = keepsClocks
+                        || (declared.keep().onlyChangedClocks()
+                                && from.numbers().hasSameIntervalsAt(place - from.firstPlace, to.numbers()));
+                places.add(new Switch.KeptPlace(place, place + shift, runsOn));
             }
         }
-        if (declared.keepsAll()) {
+        if (declared.keep().all()) {
             budget.spend(restartedPlaces(source, target), declared.name().location());
         }
         return new Switch(
@@ -43,7 +47,7 @@ record Switches(
                 new Formulas(source, signals.get(configurations.indexOf(declared.source()))::output)
                         .flatten(declared.guard()),
                 keptLists.intern(List.copyOf(places)),
-                declared.keepsAll(),
+                declared.keep().all(),
                 declared.urgent(),
                 false,
                 declared.name().location());
@@ -51,17 +55,17 @@ record Switches(
 
     /** Takes a switch as it is declared and as {@link #flatten} has made it. */
     List<UnkeptInstance> unkept(Declaration.Switch declared, Switch change) {
-        if (declared.kept().isEmpty()) {
+        if (declared.keep().instances().isEmpty()) {
             return List.of();
         }
         InstanceScope target = configurations.get(declared.target());
-        Set<String> kept = Set.copyOf(Lists.transform(declared.kept(), Name::text));
+        Set<String> kept = Set.copyOf(Lists.transform(declared.keep().instances(), Name::text));
         List<UnkeptInstance> unkept = new ArrayList<>();
         for (InstanceScope from : configurations.get(declared.source()).children) {
             if (!kept.contains(from.name.text())
                     && from.firstPlace < from.endPlace
                     && target.block.instances.has(from.name)
-                    && alike(from, target.child(from.name))) {
+                    && keepAllKeeps(declared.keep(), from, target.child(from.name))) {
                 budget.spend(from.endPlace - from.firstPlace, declared.name().location());
                 unkept.add(new UnkeptInstance(change, from.path(), from.firstPlace, from.endPlace));
             }
@@ -70,14 +74,15 @@ record Switches(
     }
 
     private static List<Name> keptInstances(Declaration.Switch declared, InstanceScope source, InstanceScope target) {
-        if (declared.keepsAll()) {
+        if (declared.keep().all()) {
             return source.children.stream()
                     .map(child -> child.name)
-                    .filter(name -> target.block.instances.has(name) && alike(source.child(name), target.child(name)))
+                    .filter(name -> target.block.instances.has(name)
+                            && keepAllKeeps(declared.keep(), source.child(name), target.child(name)))
                     .toList();
         }
         Namespace<Name> kept = new Namespace<>("instance");
-        for (Name name : declared.kept()) {
+        for (Name name : declared.keep().instances()) {
             kept.declare(name, name);
             InstanceScope from = instanceToKeep(source, name);
             InstanceScope to = instanceToKeep(target, name);
@@ -85,10 +90,13 @@ record Switches(
                 throw name.error("cannot keep %s: its module differs between %s and %s"
                         .formatted(name, source.name, target.name));
             }
-            if (!alike(from, to) && !UntimedNumbers.of(from).equals(UntimedNumbers.of(to))) {
-                throw name.error(
-                        "cannot keep %s: its arguments differ between %s and %s, and change more than its intervals"
-                                .formatted(name, source.name, target.name));
+            if (!alike(from, to) && !from.numbers().differsOnlyInIntervals(to.numbers())) {
+                throw name.error("cannot keep %s: its %s differ between %s and %s, and change more than its intervals"
+                        .formatted(
+                                name,
+                                from.arguments.equals(to.arguments) ? "constants" : "arguments",
+                                source.name,
+                                target.name));
             }
         }
         return kept.values();
@@ -115,7 +123,19 @@ record Switches(
         return configuration.child(name);
     }
 
+    private static boolean keepAllKeeps(Declaration.Keep keep, InstanceScope from, InstanceScope to) {
+        return alike(from, to)
+                || (keep.onlyChangedClocks()
+                        && from.block.equals(to.block)
+                        && from.numbers().differsOnlyInIntervals(to.numbers()));
+    }
+
+    /** Whether two instances have the same module and arguments, and no constant that is set makes their numbers differ. */
     private static boolean alike(InstanceScope first, InstanceScope second) {
-        return first.block.equals(second.block) && first.arguments.equals(second.arguments);
+        return first.block.equals(second.block)
+                && first.arguments.equals(second.arguments)
+                && (first.constants.equals(second.constants)
+                        || (first.numbers().differsOnlyInIntervals(second.numbers())
+                                && first.numbers().hasSameIntervals(second.numbers())));
     }
 }

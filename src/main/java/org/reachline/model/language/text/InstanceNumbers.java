@@ -1,24 +1,46 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.reachline.model.Formula;
 import org.reachline.model.language.syntax.Member;
 
-/**
- * Lists every number of an instance and of those inside it, except the bounds of intervals. Two instances of one module
- * have equal lists if their arguments change only intervals.
- */
-final class UntimedNumbers {
+/** The numbers of an instance and of those inside it, by which a switch compares two instances of one module. Immutable. */
+final class InstanceNumbers {
+    /** All but the bounds of intervals and of properties. */
     private final List<Long> numbers = new ArrayList<>();
 
-    private UntimedNumbers() {}
+    /** The bounds of the arcs that take from each place, by its position in the instance. */
+    private final ListMultimap<Integer, Integer> intervals = ArrayListMultimap.create();
 
-    static List<Long> of(InstanceScope instance) {
-        UntimedNumbers list = new UntimedNumbers();
-        instance.forEach(list::add);
-        return list.numbers;
+    InstanceNumbers(InstanceScope instance) {
+        instance.forEach(scope -> {
+            add(scope);
+            for (Member.Transition transition : scope.block.transitions.values()) {
+                for (Member.Arc arc : transition.takes()) {
+                    List<Integer> bounds = intervals.get(scope.place(arc.place()) - instance.firstPlace);
+                    bounds.add(scope.value(arc.earliest()));
+                    Stream.ofNullable(arc.latest()).map(scope::value).forEach(bounds::add);
+                }
+            }
+        });
+    }
+
+    boolean differsOnlyInIntervals(InstanceNumbers other) {
+        return numbers.equals(other.numbers);
+    }
+
+    boolean hasSameIntervals(InstanceNumbers other) {
+        return intervals.equals(other.intervals);
+    }
+
+    /** Takes a place's position in the instance. */
+    boolean hasSameIntervalsAt(int place, InstanceNumbers other) {
+        return intervals.get(place).equals(other.intervals.get(place));
     }
 
     private void add(InstanceScope scope) {

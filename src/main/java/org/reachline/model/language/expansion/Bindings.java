@@ -1,0 +1,126 @@
+package org.reachline.model.language.expansion;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.Excerpts;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.syntax.Arithmetic;
+import org.reachline.model.language.syntax.Expression;
+import org.reachline.model.language.syntax.Index;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.Reference;
+import org.reachline.model.language.syntax.Scope;
+
+/**
+ * A site with the values of the loops around a piece of text.
+ *
+ * @param innermost the last variable, which leads to the others; null outside all loops
+ */
+record Bindings(Site site, @Nullable Variable innermost) implements Scope {
+    private static final int LONGEST_SUMMARY = 200;
+
+    /** @param summary its value and those of the outer ones, for the message of a mistake */
+    record Variable(String name, Index value, @Nullable Variable outer, String summary) {}
+
+    static Bindings outermost(Site site) {
+        return new Bindings(site, null);
+    }
+
+    /** Returns the same variables at another site. */
+    Bindings at(Site other) {
+        return new Bindings(other, innermost);
+    }
+
+    @Override
+    public Location locate(Location written) {
+        return innermost == null
+                ? written
+                : new Location(written.file(), written.line(), written.column(), innermost.summary());
+    }
+
+    @Override
+    public Bindings with(String variable, Index value) {
+        if (variable.equals(value.text())
+                || variable(variable).filter(value::equals).isPresent()) {
+            return this;
+        }
+        String summary = (innermost == null ? "" : innermost.summary() + ", ") + variable + " = " + value.text();
+        return new Bindings(site, new Variable(variable, value, innermost, Excerpts.of(summary, LONGEST_SUMMARY)));
+    }
+
+    @Override
+    public Optional<Index> variable(String name) {
+        for (Variable variable = innermost; variable != null; variable = variable.outer()) {
+            if (variable.name().equals(name)) {
+                return Optional.of(variable.value());
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public Index index(Operand number) {
+        return number instanceof Reference name
+                ? variable(name.text()).orElseGet(() -> site.valueOf(name.first()))
+                : Index.of(number(number));
+    }
+
+    @Override
+    public int number(Operand number) {
+        return Arithmetic.evaluate(
+                number, name -> variable(name.text()).map(Index::number).orElseGet(() -> site.numberOf(name)));
+    }
+
+    @Override
+    public Optional<List<Index>> valuesOf(Name type) {
+        return site.valuesOf(type);
+    }
+
+    @Override
+    public Numeral time(String text, Location location) {
+        ClockUnit unit = site.model.unit();
+        if (unit == null) {
+            throw new ModelException(location, text + " is a time, so the model needs a unit, such as 'unit 1ms'");
+        }
+        BigInteger units = unit.count(text)
+                .orElseThrow(() -> new ModelException(
+                        location,
+                        "%s is no whole number of the model's unit, %s. Times are never rounded: choose a finer unit"
+                                .formatted(text, unit)));
+        if (units.bitLength() >= Integer.SIZE) {
+            throw new ModelException(
+                    location,
+                    "%s is longer than %s, the longest time with the unit %s"
+                            .formatted(text, ClockUnit.format(Integer.MAX_VALUE, unit), unit));
+        }
+        return new Numeral(units.intValue(), location, Numeral.Dimension.TIME);
+    }
+
+    @Override
+    public Optional<Expression> condition(Name name, int depth) {
+        return site.condition(name, depth);
+    }
+
+    @Override
+    public Name module(Name module, List<Operand> arguments) {
+        return site.model.modules.use(module, arguments, this);
+    }
+
+    @Override
+    public List<Name> configurations(Name name) {
+        return site.model.configurations.matching(name).stream()
+                .map(configuration -> new Name(configuration, name.location()))
+                .toList();
+    }
+
+    @Override
+    public void spend(long tokens, Location location) {
+        site.model.budget.spend(tokens, locate(location));
+    }
+}

@@ -1,0 +1,213 @@
+package org.reachline.model.language.expansion;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.DeclaredName;
+import org.reachline.model.language.syntax.Index;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Scope;
+import org.reachline.model.language.syntax.Statement;
+import org.reachline.model.language.syntax.Template;
+import org.reachline.model.language.text.DependencyOrder;
+
+/** Writes out a model's configurations, each with the constants that it, its modes and its bases set. Not thread-safe. */
+final class Configurations {
+    /**
+     * One configuration.
+     *
+     * @param modes for each of its indices the name of the mode that it is a value of, or "" if it is none
+     */
+    record Entry(
+            DeclaredName.Element element,
+            List<String> modes,
+            @Nullable Name base,
+            Statement.Configuration statement) {
+        Name name() {
+            return element.name();
+        }
+    }
+
+    private final ExpandedText model;
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+    private final ListMultimap<String, String> byArray = ArrayListMultimap.create();
+    private final ListMultimap<String, String> byModeValue = ArrayListMultimap.create();
+    private final Map<String, Site> sites = new LinkedHashMap<>();
+
+    Configurations(ExpandedText model) {
+        this.model = model;
+    }
+
+    void declare(Statement.Configuration statement, Scope scope) {
+        Template<Name> base = statement.base();
+        for (DeclaredName.Element element : statement.name().elements(scope, statement.length())) {
+            Name name = element.name();
+            model.types.modeValue(name).ifPresent(value -> {
+                throw name.repeats(value.name());
+            });
+            List<String> modes = new ArrayList<>();
+            for (Index index : element.indices()) {
+                Optional<Types.Value> value = valueAt(index, name);
+                modes.add(value.map(one -> one.type().name().text()).orElse(""));
+                value.ifPresent(_ -> byModeValue.put(index.text(), name.text()));
+            }
+            Entry earlier = entries.put(
+                    name.text(), new Entry(element, modes, base == null ? null : base.in(element.scope()), statement));
+            if (earlier != null) {
+                throw name.repeats(earlier.name());
+            }
+            byArray.put(name.array(), name.text());
+        }
+    }
+
+    private Optional<Types.Value> valueAt(Index index, Name configuration) {
+        return model.types.modeValue(new Name(index.text(), configuration.location()));
+    }
+
+    Optional<Entry> find(String name) {
+        return Optional.ofNullable(entries.get(name));
+    }
+
+    Collection<Entry> all() {
+        return entries.values();
+    }
+
+    /** Returns the configurations that have a mode's value, or those of an array. Any other name stands for itself. */
+    List<String> matching(Name name) {
+        if (entries.containsKey(name.text())) {
+            return List.of(name.text());
+        }
+        if (!byArray.containsKey(name.text()) && model.types.modeValue(name).isEmpty()) {
+            return List.of(name.text());
+        }
+        List<String> found = (byArray.containsKey(name.text()) ? byArray : byModeValue).get(name.text());
+        model.budget.spend(found.size(), name.location());
+        return found;
+    }
+
+    /** Returns the configuration that a model with only one array of them starts in, unless it names another. */
+    Optional<Name> firstOfOnlyArray() {
+        return entries.size() > 1 && byArray.keySet().size() == 1
+                ? entries.values().stream().findFirst().map(Entry::name)
+                : Optional.empty();
+    }
+
+    /** Returns where the guard of a switch from a configuration is read. */
+    Site siteOf(String configuration) {
+        return sites.getOrDefault(configuration, model.top);
+    }
+
+    List<Declaration.Configuration> writeOut() {
+        Map<String, Declaration.Configuration> written = new HashMap<>();
+        for (String name : basesFirst()) {
+            written.put(name, writeOut(requireNonNull(entries.get(name))));
+        }
+        return entries.keySet().stream().map(written::get).toList();
+    }
+
+    private Set<String> basesFirst() {
+        return DependencyOrder.of(
+                entries.keySet(),
+                name -> {
+                    Name base = requireNonNull(entries.get(name)).base();
+                    if (base != null && !entries.containsKey(base.text())) {
+                        throw base.unknown("configuration", entries.keySet());
+                    }
+                    return base == null ? List.of() : List.of(base.text());
+                },
+                cycle -> requireNonNull(entries.get(cycle.getFirst()))
+                        .name()
+                        .error("a configuration extends itself: " + DependencyOrder.describe(cycle, name -> name)));
+    }
+
+    private Declaration.Configuration writeOut(Entry entry) {
+        Name base = entry.base();
+        Map<String, Member.Assignment> assignments =
+                new LinkedHashMap<>(base == null ? Map.of() : siteOf(base.text()).constants.assignments);
+        assignments.putAll(ownAssignments(entry));
+        model.budget.spend(assignments.size(), entry.name().location());
+        Site site = Site.outsideModules(
+                model, assignments.isEmpty() ? model.top.constants : new ConstantCache(model, assignments));
+        if (base != null) {
+            Map<String, Site.Size> inherited = siteOf(base.text()).sizes;
+            requireSameSizes(inherited, entry.name(), site, "configuration " + base + " declares; make it a mode");
+            site.sizes.putAll(inherited);
+        }
+        sites.put(entry.name().text(), site);
+        List<Member> members = new ArrayList<>(assignments.values());
+        members.addAll(
+                entry.statement().members().in(((Bindings) entry.element().scope()).at(site)));
+        return new Declaration.Configuration(entry.name(), base, members);
+    }
+
+    /** Returns those of its modes and its own {@code set} lines. No two may set one constant, since neither comes first. */
+    private Map<String, Member.Assignment> ownAssignments(Entry entry) {
+        List<Member.Assignment> lines = new ArrayList<>();
+        for (Index index : entry.element().indices()) {
+            valueAt(index, entry.name()).ifPresent(value -> lines.addAll(value.assignments()));
+        }
+        lines.addAll(entry.statement().assignments().in(entry.element().scope()));
+        Map<String, Member.Assignment> own = new LinkedHashMap<>();
+        for (Member.Assignment line : lines) {
+            requireConstant(line);
+            Member.Assignment earlier = own.put(line.constant().text(), line);
+            if (earlier != null) {
+                throw line.constant()
+                        .error("%s is set twice in %s, first at %s"
+                                .formatted(
+                                        line.constant(),
+                                        entry.name(),
+                                        earlier.constant().location()));
+            }
+        }
+        return own;
+    }
+
+    void requireConstant(Member.Assignment line) {
+        if (model.constants.find(line.constant()).isEmpty()) {
+            throw line.constant().unknown("constant", model.constantNames());
+        }
+    }
+
+    /** A module is written out once for all configurations, so none may change a constant that has shaped it. */
+    void checkSizesOfModules(Map<String, Site.Size> sizes) {
+        sites.forEach((name, site) -> requireSameSizes(
+                sizes, requireNonNull(entries.get(name)).name(), site, "a module declares; pass it as an argument"));
+    }
+
+    private void requireSameSizes(Map<String, Site.Size> sizes, Name configuration, Site site, String whose) {
+        model.budget.spend(sizes.size(), configuration.location());
+        for (Site.Size size : sizes.values()) {
+            if (site.constants.of(size.use()) != size.value()) {
+                throw configuration.error("%s gives %s another value, but at %s that decides what %s"
+                        .formatted(configuration, size.use(), size.use().location(), whose));
+            }
+        }
+    }
+
+    /** Refuses a value from outside the text that every configuration replaces, since it would silently change none. */
+    void checkValuesAreUsed(Set<String> replaced) {
+        for (String constant : replaced) {
+            List<Member.Assignment> lines = sites.values().stream()
+                    .flatMap(site -> Stream.ofNullable(site.constants.assignments.get(constant)))
+                    .toList();
+            if (!lines.isEmpty() && lines.size() == sites.size()) {
+                Name first = lines.getFirst().constant();
+                throw first.error("cannot set " + first + " from outside, since every configuration sets it itself");
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package org.reachline.model.language.syntax;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
+
+/** What stands at the top level of a file, before it is written out as {@link Declaration}s. Lengths are in tokens. */
+public sealed interface Statement {
+    /** Reads another file, given relative to this one. */
+    record Import(Name path) implements Statement {}
+
+    /** {@code import standard} */
+    record ImportStandard() implements Statement {}
+
+    /** The model's unit of time. */
+    record Unit(Name keyword, ClockUnit unit) implements Statement {}
+
+    /** A name for a range of numbers. */
+    record Subrange(Name name, Template<List<Index>> values) implements Statement {}
+
+    /** An enumeration, or a mode: one of the ways in which the configurations of a product differ. */
+    record Enumeration(Name name, boolean isMode, List<Value> values) implements Statement {}
+
+    /** One value of an enumeration, or an array of them. That of a mode may set constants. */
+    record Value(DeclaredName name, Template<List<Member.Assignment>> assignments, long length) {}
+
+    /** A constant, or elements of the array of that name. */
+    record Constant(Name array, Template<List<Member.Assignment>> elements) implements Statement {}
+
+    /** A name for a formula. It may also stand in a module. */
+    record Condition(DeclaredName name, Template<Expression> formula, long length) implements Statement {}
+
+    /** A module. */
+    record ModuleType(
+            Name name,
+            List<Name> parameters,
+            Template<List<Member>> members,
+            List<Condition> conditions,
+            SizeUses sizeUses,
+            long length)
+            implements Statement {}
+
+    /** A configuration, or an array of them. The assignments are its {@code set} lines. */
+    record Configuration(
+            DeclaredName name,
+            @Nullable Template<Name> base,
+            Template<List<Member.Assignment>> assignments,
+            Template<List<Member>> members,
+            long length)
+            implements Statement {}
+
+    /**
+     * A switch, or an array of them.
+     *
+     * @param bothWays whether it is written with {@code <->}
+     * @param rest makes the switch of a name, a source and a target, in a scope that has the source's constants
+     */
+    record Switch(
+            DeclaredName name,
+            List<End> source,
+            List<End> target,
+            boolean bothWays,
+            Function<List<Name>, Template<Declaration.Switch>> rest,
+            long length)
+            implements Statement {}
+
+    /** One name on a side of a switch: a configuration, a mode's value, or after {@code any} a mode. */
+    record End(Template<Name> name, boolean any) {}
+
+    /** The body of {@code for}, {@code if} or {@code else}, and the scopes in which it is read. */
+    record Block(Template<List<Scope>> scopes, List<Statement> body) implements Statement {}
+
+    /** A line that only needs its names and numbers filled in. */
+    record Plain(Template<List<Declaration>> declarations, boolean needsConfiguration) implements Statement {}
+}

@@ -18,6 +18,9 @@ import org.reachline.semantics.step.WaitRange;
 final class WalkAgenda {
     private static final int ABSENT = -1;
 
+    /** To look at so many entries or transitions takes about as long as the rest of a move. */
+    private static final int ENTRIES_PER_MOVE = 32;
+
     private final WalkState state;
 
     /** For each transition, its entry or {@link #ABSENT}. The other arrays are by entry. */
@@ -32,6 +35,7 @@ final class WalkAgenda {
     private final long[] plans;
 
     private int size;
+    private long cost;
     private long firstPlan;
     private boolean urgent;
     private WalkHabits habits;
@@ -75,6 +79,11 @@ final class WalkAgenda {
         return firstPlan;
     }
 
+    /** Returns the work of all its updates so far, in the moves of a narrow net. */
+    long cost() {
+        return cost;
+    }
+
     boolean isUrgent() {
         return urgent;
     }
@@ -86,6 +95,7 @@ final class WalkAgenda {
 
     /** Lists and plans everything anew. */
     void rebuild() {
+        cost += (state.net().indexed.transitionCount() + state.net().indexed.placeCount()) / ENTRIES_PER_MOVE;
         while (size > 0) {
             remove(size - 1);
         }
@@ -195,6 +205,7 @@ final class WalkAgenda {
     /** Drops the windows that have closed, and finds the first plan and the state's longest wait. */
     private void survey() {
         long now = state.now();
+        cost += 1 + size / ENTRIES_PER_MOVE;
         long due = FOREVER;
         firstPlan = FOREVER;
         for (int entry = size - 1; entry >= 0; entry--) {

@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.BitSet;
 import java.util.SplittableRandom;
 
 /**
@@ -29,6 +30,9 @@ record WalkHabits(
     private static final float[] FAULTS = {0, 0, 0.1f, 0.4f};
     private static final float[] SWITCHING = {0, 0.002f, 0.02f, 0.2f};
     private static final float[] RACING = {0, 0, 0.03f, 0.3f};
+
+    /** The weight of a transition that loses nearly every choice. */
+    private static final float SHUNNED = 1e-4f;
 
     /** One walk in so many is late nearly everywhere. */
     private static final int SLOW_WALKS = 6;
@@ -62,6 +66,23 @@ record WalkHabits(
                 random.nextInt(4) == 0 ? other.faults : faults,
                 random.nextInt(4) == 0 ? other.switching : switching,
                 random.nextInt(4) == 0 ? other.racing : racing);
+    }
+
+    /**
+     * Returns habits that leave little to chance, and make a walk likely to fire the same transitions as an earlier one. So a
+     * variation that gains in one place does not lose by luck in all the others.
+     *
+     * @param fired the names of those transitions
+     * @param late whether a transition that has no leaning gets the end of its window
+     */
+    WalkHabits settled(BitSet fired, boolean late) {
+        float[] newLateness = lateness.clone();
+        float[] newWeights = weights.clone();
+        for (int index = 0; index < weights.length; index++) {
+            newLateness[index] = lateness[index] == 0 || (lateness[index] < 1 && !late) ? 0 : 1;
+            newWeights[index] = fired.get(index) ? Math.max(weights[index], WEIGHTS[0]) : SHUNNED;
+        }
+        return new WalkHabits(newLateness, newWeights, neglect, 0, faults, switching, 0);
     }
 
     private static float[] mixed(float[] old, float[] fresh, double share, SplittableRandom random) {

@@ -20,6 +20,9 @@ public interface WalkListener {
     /** No edge leads on from the state at which the walk has just arrived. */
     default void stuck(WalkState state) {}
 
+    /** The walk is over. */
+    default void ended(WalkState last) {}
+
     /** Whether the present walk should go on. It is asked before each move that is drawn. */
     default boolean wantsMore() {
         return true;

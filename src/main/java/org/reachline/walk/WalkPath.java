@@ -38,7 +38,7 @@ public final class WalkPath {
     public List<Move> moves() {
         List<Move> moves = new ArrayList<>(size());
         for (int move = 0; move < size(); move++) {
-            int[] step = Arrays.copyOfRange(fired.elements(), start(move), ends.getInt(move));
+            int[] step = stepOf(move);
             Arrays.sort(step);
             moves.add(
                     switchOf(move) == NO_SWITCH
@@ -54,6 +54,10 @@ public final class WalkPath {
 
     int switchOf(int move) {
         return switches.getInt(move);
+    }
+
+    int[] stepOf(int move) {
+        return Arrays.copyOfRange(fired.elements(), start(move), ends.getInt(move));
     }
 
     /** Writes a step's transitions into an array, and returns how many they are. */

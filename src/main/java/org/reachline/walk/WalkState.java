@@ -1,6 +1,7 @@
 package org.reachline.walk;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -82,7 +83,44 @@ public final class WalkState {
 
     /** Returns a copy of the same moves, from whose end a {@link Walker} can go on. */
     public WalkPath path() {
-        return path.first(path.size());
+        return path(path.size());
+    }
+
+    /** Returns a copy of the first of them. */
+    WalkPath path(int moves) {
+        return path.first(moves);
+    }
+
+    /** Returns the state after the first moves of its path. */
+    State stateAfter(int moves) {
+        WalkState earlier = new WalkState(nets);
+        earlier.restart();
+        for (int move = 0; move < moves; move++) {
+            if (path.switchOf(move) == WalkPath.NO_SWITCH) {
+                int[] step = path.stepOf(move);
+                earlier.fire(path.waitOf(move), step, step.length);
+            } else {
+                earlier.reconfigure(path.waitOf(move), path.switchOf(move));
+            }
+        }
+        return earlier.state();
+    }
+
+    /** Returns the indexes in {@link WalkHabits} of what a stretch of its moves has fired. */
+    BitSet namesFired(int from, int to) {
+        BitSet names = new BitSet();
+        WalkNet current = nets.get(nets.model().initial());
+        for (int move = 0; move < to; move++) {
+            if (path.switchOf(move) != WalkPath.NO_SWITCH) {
+                current = nets.get(
+                        nets.model().switches().get(path.switchOf(move)).target());
+            } else if (move >= from) {
+                for (int transition : path.stepOf(move)) {
+                    names.set(current.habits[transition]);
+                }
+            }
+        }
+        return names;
     }
 
     WalkNet net() {

@@ -18,6 +18,7 @@ final class WalkSteps {
     private final StepBuilder.Completion weigher = this::weigh;
     private final int[] step;
     private int stepSize;
+    private long wastedTries;
 
     /** These belong to the draw in progress. */
     private long moment;
@@ -39,6 +40,11 @@ final class WalkSteps {
         return step;
     }
 
+    /** Returns how many completions and dead ends its draws have looked at beside the steps that they gave. */
+    long wastedTries() {
+        return wastedTries;
+    }
+
     /** Draws a step that starts with an entry of the agenda, which is open at the moment, and returns its size. */
     int draw(int entry, long at, WalkHabits habits, SplittableRandom source) {
         WalkNet net = state.net();
@@ -56,7 +62,9 @@ final class WalkSteps {
         int starters = 1 + (net.indexed.concurrent() ? addCompanions(builder, entry) : 0);
         totalWeight = 0;
         completionsLeft = random.nextInt(FEW_COMPLETIONS) == 0 ? MANY_COMPLETIONS : FEW_COMPLETIONS;
+        wastedTries += completionsLeft - 1 - builder.wastedTries();
         builder.complete(weigher);
+        wastedTries += builder.wastedTries() - completionsLeft;
         for (; starters > 0; starters--) {
             builder.pop();
         }

@@ -21,7 +21,7 @@ public final class WalkTour {
     /** For each configuration, the shortest known path that enters it. */
     private final @Nullable WalkPath[] entries;
 
-    /** For each configuration, the moves that were drawn by the walks that started there. */
+    /** For each configuration, the cost of the walks that started there. */
     private final long[] effort;
 
     /** For each configuration, how many switches from it have not yet been seen open, and those switches at the front. */
@@ -42,15 +42,15 @@ public final class WalkTour {
         unseenSwitches = new int[configurations][];
     }
 
-    /** Makes whole walks until they have about so many moves between them. A later call goes on with new ones. */
+    /** Makes whole walks until they have {@link Walker#walk cost} about so many moves. A later call goes on with new ones. */
     public void run(long moves) {
         for (long left = moves; left > 0; ) {
             left -= walkOnce(WalkHabits.draw(nets.habitCount(), random));
         }
     }
 
-    /** Makes a walk from the configuration that has had the least, and returns its cost in moves, at least 1. */
-    int walkOnce(WalkHabits habits) {
+    /** Makes a walk from the configuration that has had the least, and returns its {@link Walker#walk cost}. */
+    long walkOnce(WalkHabits habits) {
         int least = nets.model().initial();
         WalkPath start = new WalkPath();
         for (int configuration = 0; configuration < entries.length; configuration++) {
@@ -61,18 +61,14 @@ public final class WalkTour {
             }
         }
         long longest = Math.clamp(effort[least], FIRST_LENGTH, LONGEST_WALK);
-        int cost = walkOn(start, random.nextInt((int) longest / 4, (int) longest + 1), habits);
+        long cost = walkOn(start, random.nextInt((int) longest / 4, (int) longest + 1), habits);
         effort[least] += cost;
         return cost;
     }
 
-    /** Makes a walk from the end of a path, and returns its cost in moves, at least 1. */
-    int walkOn(WalkPath start, int moves, WalkHabits habits) {
-        return 1 + walker.walk(start, moves, habits, random);
-    }
-
-    SplittableRandom random() {
-        return random;
+    /** Makes a walk from the end of a path, and returns its {@link Walker#walk cost}. */
+    long walkOn(WalkPath start, int moves, WalkHabits habits) {
+        return walker.walk(start, moves, habits, random);
     }
 
     /** Notes paths into configurations, also by switches that the walk does not take, and passes all on to the listener. */
@@ -139,6 +135,11 @@ public final class WalkTour {
         @Override
         public void stuck(WalkState state) {
             listener.stuck(state);
+        }
+
+        @Override
+        public void ended(WalkState last) {
+            listener.ended(last);
         }
 
         @Override

@@ -41,17 +41,19 @@ public final class Walker {
 
     /**
      * Follows a path that an earlier walk of the same model has made, or an empty one, and then draws up to so many further moves
-     * with new habits. The listener sees all of them. Returns how many moves there were in all.
+     * with new habits. The listener sees all of them. Returns the walk's cost, which is positive. It counts the
+     * moves, and each several times in a net so wide that they take longer.
      */
-    public int walk(WalkPath start, int moves, long seed) {
+    public long walk(WalkPath start, int moves, long seed) {
         SplittableRandom source = new SplittableRandom(seed);
         return walk(start, moves, WalkHabits.draw(nets.habitCount(), source), source);
     }
 
-    int walk(WalkPath start, int moves, WalkHabits newHabits, SplittableRandom source) {
+    long walk(WalkPath start, int moves, WalkHabits newHabits, SplittableRandom source) {
         habits = newHabits;
         random = source;
         agenda.adopt(habits, random);
+        long costBefore = agenda.cost() + steps.wastedTries();
         state.restart();
         agenda.rebuild();
         listener.began(state);
@@ -68,7 +70,8 @@ public final class Walker {
                 Interruption.poll();
             }
         }
-        return state.depth();
+        listener.ended(state);
+        return agenda.cost() + steps.wastedTries() - costBefore;
     }
 
     /** Returns false if the walk cannot go on. */

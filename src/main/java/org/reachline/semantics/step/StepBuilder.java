@@ -75,7 +75,7 @@ public final class StepBuilder {
     }
 
     /** Returns how often it has met or looked for a dead end. Each time is work of up to about the size of the net. */
-    long wastedTries() {
+    public long wastedTries() {
         return wastedTries;
     }
 

@@ -1,0 +1,187 @@
+package org.reachline.walk;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.reachline.decide.Board;
+import org.reachline.semantics.interpreter.Interpreter;
+
+/**
+ * One series of walks in search of failures. It divides its work between new walks, variations of those with the longest and
+ * shortest waits, and tries to reach a known failure in fewer moves. One thread uses it at a time.
+ */
+final class GuidedWalks {
+    /** New walks get so many times the work of those that shorten a failure, and as much as those that vary a record. */
+    private static final int EXPLORING_PER_SHORTENING = 2;
+
+    /** A path that has grown to so many moves costs too much to go on from. */
+    private static final int LONGEST_START = 20_000;
+
+    private final WalkTargets targets;
+    private final int habitCount;
+    private final SplittableRandom random;
+    private final WalkFindings findings;
+    private final WalkSignals signals;
+    private final SafetyWatch safety;
+    private final WaitWatch waits;
+    private final PathWatch paths;
+    private final FutureWatch futures;
+    private final WalkTour tour;
+
+    /** The records that are still worth beating. */
+    private final List<WaitRecord> records = new ArrayList<>();
+
+    private long exploringCost;
+    private long climbingCost;
+    private long shorteningCost;
+
+    GuidedWalks(WalkNets nets, WalkTargets targets, Interpreter interpreter, SplittableRandom random) {
+        this.targets = targets;
+        this.random = random;
+        habitCount = nets.habitCount();
+        findings = new WalkFindings(targets, WalkHabits.draw(habitCount, random));
+        signals = new WalkSignals(targets.model);
+        safety = new SafetyWatch(targets, signals, findings);
+        waits = new WaitWatch(targets, signals, findings);
+        paths = new PathWatch(targets, waits, findings, interpreter);
+        futures = new FutureWatch(targets, findings, interpreter);
+        tour = new WalkTour(nets, random.nextLong(), new AllWatches());
+    }
+
+    /** Makes walks until they have cost about so many moves. */
+    void run(long moves) {
+        for (long left = moves; left > 0; ) {
+            long cost;
+            if (findings.failureCount() > 0 && shorteningCost * EXPLORING_PER_SHORTENING < exploringCost) {
+                cost = shorten(findings.failure(random.nextInt(findings.failureCount())));
+                shorteningCost += cost;
+            } else if (!records.isEmpty() && climbingCost < exploringCost) {
+                cost = climb(records.get(random.nextInt(records.size())));
+                climbingCost += cost;
+            } else {
+                cost = explore();
+                exploringCost += cost;
+            }
+            left -= cost;
+        }
+    }
+
+    /** Habits that have shown a failure in one configuration are likely to show it in the others. */
+    private long explore() {
+        WalkHabits habits = findings.failureCount() > 0 && random.nextBoolean()
+                ? findings.failure(random.nextInt(findings.failureCount()))
+                        .habits()
+                        .varied(random)
+                : WalkHabits.draw(habitCount, random);
+        findings.beginWalk(habits);
+        return tour.walkOnce(habits);
+    }
+
+    /** Goes on from a state on the way to a failure, but not as far as that was. */
+    private long shorten(WalkFindings.Failure failure) {
+        int length = failure.path().size();
+        int kept = random.nextInt(1 + (length >> random.nextInt(8)));
+        return walkOn(failure.path().first(kept), length - kept - 1, failure.habits());
+    }
+
+    /**
+     * Goes on from a state within a record's wait, or not long before it. If the way there is long, it also tries the same habits
+     * from an earlier state, since each later try must follow that way again.
+     */
+    private long climb(WaitRecord record) {
+        WaitRecord.Run run = record.run();
+        if (run == null || run.path().size() > LONGEST_START) {
+            return 1;
+        }
+        int length = run.path().size();
+        int span = length - run.from() + 8;
+        if (run.from() > 2 * span && random.nextBoolean()) {
+            int kept = random.nextInt(1 + (run.from() >> random.nextInt(8)));
+            return walkOn(run.path().first(kept), 3 * span, run.settled());
+        }
+        int back = Math.min(length, random.nextInt(1 + (span << 2 >> random.nextInt(5))));
+        return walkOn(
+                run.path().first(length - back), back + span, random.nextBoolean() ? run.settled() : run.habits());
+    }
+
+    private long walkOn(WalkPath start, int moves, WalkHabits model) {
+        WalkHabits habits = model.varied(random);
+        findings.beginWalk(habits);
+        return tour.walkOn(start, moves, habits);
+    }
+
+    /** Posts all that the walks have shown, but see {@link WalkFindings#post}. */
+    void post(Board board, double leastGain) {
+        findings.post(board, leastGain);
+        for (int configuration = 0;
+                configuration < targets.model.configurations().size();
+                configuration++) {
+            if (signals.wasEntered(configuration)) {
+                board.sawEntered(configuration);
+                board.sawFire(configuration, signals.fired(configuration));
+            }
+        }
+        safety.post(board);
+        waits.timers().forEach(timer -> timer.post(board, targets.property(timer.question)));
+    }
+
+    /** Chooses the records to beat: those of waits that may yet fail, or whose proved bound no run has met. */
+    void aim(Board board) {
+        records.clear();
+        for (WaitTimer timer : waits.timers()) {
+            if (timer.longest.exists() && WalkTargets.isWanted(board, targets.property(timer.question))) {
+                records.add(timer.longest);
+                if (timer.asksForTheShortest()) {
+                    records.add(timer.shortest);
+                }
+            }
+        }
+    }
+
+    /** Calls each watch by its own class, which lets the compiler inline them. */
+    private final class AllWatches implements WalkListener {
+        @Override
+        public void began(WalkState initial) {
+            signals.began(initial);
+            waits.began(initial);
+            paths.began(initial);
+            futures.began(initial);
+        }
+
+        @Override
+        public void arrived(WalkState state) {
+            signals.arrived(state);
+            safety.arrived(state);
+            waits.arrived(state);
+            paths.arrived(state);
+        }
+
+        @Override
+        public void firing(WalkState before, long wait, int[] transitions, int count) {
+            signals.firing(before, wait, transitions, count);
+            safety.firing(before, wait, transitions, count);
+            paths.firing(before, wait, transitions, count);
+            futures.firing(before, wait, transitions, count);
+        }
+
+        @Override
+        public void switching(WalkState before, long wait, int switchIndex) {
+            signals.switching(before, wait, switchIndex);
+            waits.switching(before, wait, switchIndex);
+            paths.switching(before, wait, switchIndex);
+            futures.switching(before, wait, switchIndex);
+        }
+
+        @Override
+        public void stuck(WalkState state) {
+            safety.stuck(state);
+        }
+
+        @Override
+        public void ended(WalkState last) {
+            waits.ended(last);
+            paths.ended(last);
+            futures.ended(last);
+        }
+    }
+}

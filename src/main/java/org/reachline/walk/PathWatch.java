@@ -1,0 +1,122 @@
+package org.reachline.walk;
+
+import static org.reachline.model.task.Verdict.Trace.NO_LOOP;
+import static org.reachline.semantics.step.WaitRange.FOREVER;
+
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.model.State;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.property.TraceCheck;
+import org.reachline.semantics.interpreter.Interpreter;
+
+/**
+ * Finds the failures that only a whole path shows: a response that a loop avoids for ever, and formulas such as {@code AF}. It
+ * proposes walks that close a loop, come to rest or end, and {@link TraceCheck} decides. One thread uses it at a time.
+ */
+final class PathWatch implements WalkListener {
+    private static final long WORK_OF_A_CHECK = 1_000_000;
+
+    private final WalkTargets targets;
+    private final WaitWatch waits;
+    private final WalkFindings findings;
+    private final Interpreter interpreter;
+    private final ProbeCredit loopCredit = new ProbeCredit(WORK_OF_A_CHECK);
+    private final ProbeCredit endCredit = new ProbeCredit(WORK_OF_A_CHECK);
+    private long moves;
+
+    /** An earlier state of the walk, which moves on whenever the walk has grown by half, much as in Brent's method. */
+    private State landmark;
+
+    private int landmarkDepth;
+
+    /** Whether a step or a wait has come since. Switches alone that take no time are no way to avoid a response. */
+    private boolean progressed;
+
+    PathWatch(WalkTargets targets, WaitWatch waits, WalkFindings findings, Interpreter interpreter) {
+        this.targets = targets;
+        this.waits = waits;
+        this.findings = findings;
+        this.interpreter = interpreter;
+        landmark = interpreter.initial();
+    }
+
+    @Override
+    public void began(WalkState initial) {
+        mark(initial);
+    }
+
+    private void mark(WalkState state) {
+        landmark = state.state();
+        landmarkDepth = state.depth();
+        progressed = false;
+    }
+
+    @Override
+    public void firing(WalkState before, long wait, int[] transitions, int count) {
+        progressed = true;
+    }
+
+    @Override
+    public void switching(WalkState before, long wait, int switchIndex) {
+        progressed |= wait > 0;
+    }
+
+    @Override
+    public void arrived(WalkState state) {
+        moves++;
+        if (progressed && loopCredit.allows(moves) && isLandmark(state)) {
+            for (WaitTimer timer : waits.running()) {
+                if (timer.isOpenSince(landmarkDepth)) {
+                    check(timer.question, state, landmarkDepth, loopCredit);
+                }
+            }
+            checkFormulas(state, landmarkDepth, loopCredit);
+        }
+        if (state.longestWait() == FOREVER) {
+            ended(state);
+        }
+        if (state.depth() > landmarkDepth + landmarkDepth / 2 + 1) {
+            mark(state);
+        }
+    }
+
+    @Override
+    public void ended(WalkState last) {
+        if (!targets.pathClaims.isEmpty() && endCredit.allows(moves)) {
+            checkFormulas(last, NO_LOOP, endCredit);
+        }
+    }
+
+    private boolean isLandmark(WalkState state) {
+        int places = landmark.marking().length;
+        boolean same = state.configuration() == landmark.configuration()
+                && Arrays.equals(state.marking(), 0, places, landmark.marking(), 0, places);
+        for (int place = 0; same && place < places; place++) {
+            same = state.clock(place) == landmark.clocks()[place];
+        }
+        return same;
+    }
+
+    private void checkFormulas(WalkState state, int loop, ProbeCredit credit) {
+        List<Integer> questions = targets.pathClaims.get(state.configuration());
+        questions.forEach(question -> check(question, state, loop, credit));
+    }
+
+    private void check(int question, WalkState state, int loop, ProbeCredit credit) {
+        if (!findings.wants(question, state.depth())) {
+            return;
+        }
+        credit.spend((state.depth() + 4L) * (4 * ProbeCredit.WORK_OF_A_MOVE + landmark.marking().length));
+        Verdict.Trace trace = new Verdict.Trace(targets.model.initial(), state.moves(), loop, Witness.Path.WHOLE);
+        boolean shown = credit.search(budget -> {
+                    TraceCheck check = new TraceCheck(interpreter.within(budget), targets.claim(question), trace);
+                    return check.fault(0) == null && check.isConfirmed();
+                })
+                .orElse(false);
+        if (shown) {
+            findings.fail(question, state.path(), loop);
+        }
+    }
+}

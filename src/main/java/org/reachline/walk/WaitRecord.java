@@ -1,0 +1,63 @@
+package org.reachline.walk;
+
+import org.jspecify.annotations.Nullable;
+
+/** The longest or the shortest wait that walks have met, with the walk that later ones can vary to beat it. Not thread-safe. */
+final class WaitRecord {
+    private final boolean longest;
+    private boolean exists;
+    private long time;
+
+    /** The moves that the record's walk had made when the wait began, and when it had the record's time. */
+    private int from;
+
+    private int to;
+
+    /** Whether the walk in progress has set the record. */
+    private boolean fresh;
+
+    private @Nullable Run run;
+
+    /**
+     * A path that ends with the record's wait, which begins after so many moves.
+     *
+     * @param settled the habits that keep close to that wait
+     */
+    record Run(WalkPath path, int from, WalkHabits habits, WalkHabits settled) {}
+
+    WaitRecord(boolean longest) {
+        this.longest = longest;
+    }
+
+    boolean exists() {
+        return exists;
+    }
+
+    long time() {
+        return time;
+    }
+
+    @Nullable
+    Run run() {
+        return run;
+    }
+
+    /** An equal time takes the record too, unless after more moves. So a climb can cross a plateau, and gets cheaper. */
+    void offer(long offered, int began, int depth) {
+        if (!exists || (offered == time ? depth <= to : offered > time == longest)) {
+            exists = true;
+            fresh = true;
+            time = offered;
+            from = began;
+            to = depth;
+        }
+    }
+
+    /** Keeps the walk that has just ended, if it has set the record. */
+    void keep(WalkState last, WalkHabits habits) {
+        if (fresh) {
+            run = new Run(last.path(to), from, habits, habits.settled(last.namesFired(from, to), longest));
+            fresh = false;
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package org.reachline.walk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
+import org.reachline.decide.Resources;
+import org.reachline.decide.Ruling;
+import org.reachline.model.language.ModelReader;
+import org.reachline.testing.Models;
+
+/** The board replays each failure with the interpreter, so a failure that these tests see has a real trace. */
+class WalkDeciderTest {
+    private static final String LAMP = """
+            module Lamp {
+              place on_ = 1, off
+              transition dark : on_[499, 503] -> off
+              transition light : off[499, 503] -> on_
+            }
+            """;
+
+    @ParameterizedTest
+    @CsvSource({"7001, true", "7000, false"})
+    void aWatchdogThatIsOneMillisecondTooShortFailsInEveryModeThatHasIt(int watchdog, boolean holds) {
+        Board board = walk("""
+                module Press {
+                  place a = 1, b, c, d
+                  output condition busy = not d
+                  transition one : a[1000, 2000] -> b
+                  transition two : b[1000, 2000] -> c
+                  transition three : c[1000, 3000] -> d
+                  transition again : d[50, 50] -> a
+                }
+                module Dog {
+                  input condition busy
+                  place idle = 1, armed, alarm
+                  transition arm : idle -> armed when busy
+                  transition calm : armed -> idle when not busy
+                  transition bark : armed[%d, inf] -> alarm
+                  invariant quiet : not alarm
+                }
+                configuration A { instance p : Press  instance d : Dog  connect p.busy -> d.busy }
+                configuration B extends A {}
+                initial A
+                switch over : A -> B when p.d
+                """.formatted(watchdog));
+        assertThat(board.isOpen(new Question.InvariantHolds(0, 0))).isEqualTo(holds);
+        assertThat(board.isOpen(new Question.InvariantHolds(1, 0))).isEqualTo(holds);
+    }
+
+    @Test
+    void anEventThatIsLostInOneMillisecondOfALongWindowIsFound() {
+        Board board = walk("""
+                module Sender {
+                  output event go = send
+                  place ready = 1, done
+                  transition send : ready[0, 1000000] -> done
+                }
+                module Receiver {
+                  input required event go
+                  place idle = 1, busy
+                  transition early : idle[0, 333332] -> busy on go
+                  transition late : idle[333334, inf] -> busy on go
+                }
+                configuration C { instance s : Sender  instance r : Receiver  connect s.go -> r.go }
+                """);
+        Question lost = only(board, Question.NoLostEvent.class);
+        assertThat(failure(board, lost).moves().getLast().delay()).isEqualTo(333_333);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"after 8000 within 9000, true", "after 8001, false", "within 8999, false"})
+    void aTransitionThatLeadsToItselfMeasuresItsCycle(String bounds, boolean holds) {
+        Board board = walk("""
+                module M {
+                  place a = 1, b
+                  transition t : a[3000, 3500] -> b
+                  transition u : b[5000, 5500] -> a
+                  property cycle : t leads to t %s
+                }
+                configuration C { instance m : M }
+                """.formatted(bounds));
+        assertThat(board.hasFinding()).isNotEqualTo(holds);
+        if (holds) {
+            assertThat(board.smallestSeen(0)).hasValue(8000);
+            assertThat(board.largestSeen(0)).hasValue(9000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "fair fix, true"})
+    void aWaitAtRestFailsUnlessTheOperatorIsFair(String line, boolean holds) {
+        Board board = walk("""
+                module M {
+                  place run = 1, fault
+                  transition fail : run[100, 200] -> fault
+                  anytime transition fix : fault -> run
+                  property mended : fault leads to run
+                  %s
+                }
+                configuration C { instance m : M }
+                """.formatted(line));
+        assertThat(board.isOpen(new Question.PropertyHolds(0))).isEqualTo(holds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', false", "rare retry, true"})
+    void aRetryThatMayFailForEverIsShownAsALoopUnlessItIsRare(String line, boolean holds) {
+        Board board = walk("""
+                module M {
+                  place trying = 1, done
+                  transition retry : trying[700, 900] -> trying
+                  transition succeed : trying[700, 900] -> done
+                  transition next : done[10, 10] -> trying
+                  property ends : trying leads to done
+                  %s
+                }
+                configuration C { instance m : M }
+                """.formatted(line));
+        assertThat(board.isOpen(new Question.PropertyHolds(0))).isEqualTo(holds);
+        if (!holds) {
+            assertThat(failure(board, new Question.PropertyHolds(0)).loop()).isNotNegative();
+        }
+    }
+
+    @Test
+    void aJamBesideALampFailsLiveWithATraceThatEndsAtTheJam() {
+        Board board = walk(LAMP + """
+                module M {
+                  place a = 1, b, jam
+                  transition work : a[3000, 3500] -> b
+                  transition back : b[5000, 5500] -> a
+                  transition stick : b[5500, inf] -> jam
+                  property works : live work
+                }
+                configuration C { instance m : M  instance lamp : Lamp }
+                switch restart : C -> C
+                """);
+        assertThat(failure(board, new Question.PropertyHolds(0)).moves()).hasSizeLessThan(40);
+        assertThat(board.isOpen(new Question.NoStandstill(0))).isTrue();
+    }
+
+    @Test
+    void aLoopWithoutADelayIsATimeLock() {
+        Board board = walk(LAMP + """
+                module M {
+                  place a = 1, b, c
+                  transition go : a[100, 200] -> b
+                  transition there : b -> c
+                  transition back : c -> b
+                }
+                configuration C { instance m : M  instance lamp : Lamp }
+                """);
+        assertThat(failure(board, new Question.NoTimeLock(0)).moves()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "allow deadlock in Off, false"})
+    void aStandstillFailsUnlessItLeadsOnlyToAPlannedEnd(String line, boolean fails) {
+        Board board = walk("""
+                module M { place a = 1, b  transition go : a[100, 200] -> b }
+                module Dark { place off = 1 }
+                configuration On { instance m : M }
+                configuration Off { instance d : Dark }
+                initial On
+                switch stop : On -> Off when m.b
+                """ + line);
+        assertThat(board.isOpen(new Question.NoStandstill(0))).isNotEqualTo(fails);
+        assertThat(failure(board, new Question.NoDeadlock(1)).moves()).hasSize(2);
+    }
+
+    @Test
+    void aKeepAllSwitchThatRestartsABusyInstanceFails() {
+        Board board = walk("""
+                module M(time) { place a = 1, b  transition go : a[time, time] -> b  transition back : b[9, 9] -> a }
+                configuration Slow { instance m : M(2000) }
+                configuration Fast { instance m : M(1000) }
+                initial Slow
+                switch hurry : Slow -> Fast keep all
+                """);
+        assertThat(failure(board, only(board, Question.NoKeepLoss.class)).moves())
+                .hasSize(1);
+    }
+
+    @Test
+    void aGoalThatAWalkMeetsProvesEfAndFailsAg() {
+        Board board = walk(LAMP + """
+                configuration C { instance lamp : Lamp }
+                property may : EF lamp.off
+                property never : AG not lamp.off
+                property cannot : EF (lamp.off and lamp.on_)
+                """);
+        assertThat(IntStream.range(0, 3)
+                        .mapToObj(index ->
+                                board.questions().properties().get(index).name() + " "
+                                        + board.ruling(new Question.PropertyHolds(index))
+                                                .map(ruling -> ruling.getClass().getSimpleName())
+                                                .orElse("open")))
+                .containsExactlyInAnyOrder("may Passed", "never Failed", "cannot open");
+    }
+
+    @Test
+    void climbingMeetsTheLongestTimeOfAChainWithManyChoicesAndWindows() {
+        StringBuilder module = new StringBuilder("module M {\n place p0 = 1\n");
+        for (int stage = 0; stage < 24; stage++) {
+            module.append("""
+                    place quick%1$d, slow%1$d, p%2$d
+                    transition go%1$d : p%1$d[100, 100] -> quick%1$d
+                    transition detour%1$d : p%1$d[100, 100] -> slow%1$d
+                    transition near%1$d : quick%1$d[10, 20] -> p%2$d
+                    transition far%1$d : slow%1$d[500, 900] -> p%2$d
+                    """.formatted(stage, stage + 1));
+        }
+        Board board = walk(module + """
+                  transition again : p24[1, 1] -> p0
+                  property through : p0 leads to p24 within 24000
+                }
+                configuration C { instance m : M }
+                """, new WalkDecider(1, 20_000, 1_000_000), 1);
+        assertThat(board.largestSeen(0)).hasValue(24_000);
+        assertThat(board.hasFinding()).isFalse();
+    }
+
+    @Test
+    void whatASliceFindsDoesNotDependOnTheNumberOfCores() {
+        String text = LAMP + """
+                module M {
+                  place a = 1, count
+                  transition add : a[1, 5000] -> a + count
+                  invariant few : count < 30
+                }
+                configuration C { instance m : M  instance lamp : Lamp }
+                """;
+        List<Optional<Ruling>> rulings = IntStream.of(1, 2)
+                .mapToObj(cores -> walk(text, new WalkDecider(7, 1_000_000, 2_000_000), cores)
+                        .ruling(new Question.InvariantHolds(0, 0)))
+                .toList();
+        assertThat(rulings.getFirst()).isPresent().isEqualTo(rulings.getLast());
+    }
+
+    private static Board walk(String text) {
+        return walk(text, new WalkDecider(1, 20_000, 300_000), 1);
+    }
+
+    private static Board walk(String text, WalkDecider decider, int cores) {
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(text))));
+        decider.decide(board, Resources.of(cores, 1 << 20));
+        return board;
+    }
+
+    private static Question only(Board board, Class<? extends Question> kind) {
+        return board.questions().all().stream()
+                .filter(kind::isInstance)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Ruling.Failed failure(Board board, Question question) {
+        return (Ruling.Failed) board.ruling(question).orElseThrow();
+    }
+}

@@ -14,3 +14,8 @@ A tester, a model, found six in 0.6.0. Each was mended with the others of its ki
 `count-cores` ignores `-XX:ActiveProcessorCount`. `cluster up` gives that to its nodes with heap sizes of its own, and heeding it would have changed their collector unmeasured.
 
 Two cases of `LauncherTest` posed as a machine of two cores with `OMP_NUM_THREADS`. They now replace `count-cores`, and assert the same.
+
+## The launcher's flags
+
+The fixed JVM flags now lie in `scripts/jvm`, each beside its reason, and the launcher only chooses among the files. For six commands, on one core and on four, the JVM printed the same 566 or 567 flags and properties before and after.
+The withdrawal of an earlier JUnit report has moved to `scripts/withdraw-reports`, and not into Java: it is promised even if no JVM starts.

@@ -56,7 +56,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             throws IOException {
         folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
-        requireUnmixed(folder, listing);
+        requireUnmixed(folder);
         seat = new Seat(listing);
         Notebook notebook = new Notebook(memory, listing.certificate(), transport.self(), folder.folder());
         copies = new LocalCopyManager(transport.self(), folder, seat, notebook);
@@ -164,11 +164,11 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     }
 
     /** Whoever has copied a backup over the folder still has that backup, while a recovery from the mixture would lose results. */
-    private static void requireUnmixed(CatalogFolder folder, Listing listing) {
+    private static void requireUnmixed(CatalogFolder folder) {
         try {
             for (Copy copy : folder.current()) {
                 checkArgument(
-                        !copy.isMixed() && !copy.isFormedOverAnother(listing),
+                        !copy.isMixed(),
                         "%s holds files of two copies of the catalog, since one was copied over the other. Move all that is in the data folder away, and copy the backup again",
                         folder.folder());
             }

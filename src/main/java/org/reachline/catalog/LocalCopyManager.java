@@ -76,6 +76,14 @@ final class LocalCopyManager {
     /** Finds the copies, and the list of members. One that may be another cluster's counts only beside a copy. */
     void load() throws IOException {
         rescan();
+        for (HeldCopy held : shelves.current()) {
+            if (held.label().group().equals(GroupId.NONE)
+                    && !held.copy().groupOfLog().equals(GroupId.NONE)) {
+                throw new IOException(
+                        folder.folder()
+                                + " holds files of two copies of the catalog, since a new one was copied over one that has run. Move all that is in the data folder away");
+            }
+        }
         folder.readRoster()
                 .filter(stored -> seat.listing().trustIn(stored) == Listing.Trust.PROVEN
                         || shelves.all()

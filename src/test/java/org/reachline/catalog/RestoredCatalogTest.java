@@ -2,7 +2,6 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
@@ -146,10 +145,11 @@ class RestoredCatalogTest {
             CatalogMember.form(formed, TestGroup.listing(group.peers()));
             copyOver(formed, group.folder("a"));
 
-            assertThat(catchThrowable(() -> group.start("a")))
-                    .as("the refusal to start")
-                    .isNotNull()
+            group.start("a");
+
+            assertThatThrownBy(() -> group.admin().recover(List.of(), true))
                     .hasMessageContaining("files of two copies");
+            assertThat(group.leads()).isEmpty();
         }
     }
 

@@ -114,11 +114,6 @@ public record Copy(Path folder) {
         return logsOfGroups().count() > 1;
     }
 
-    /** Tells whether this has the label of a catalog that has never run, and the log of one that has. */
-    public boolean isFormedOverAnother(Listing listing) throws IOException {
-        return !groupOfLog().equals(GroupId.NONE) && readLabel(listing).group().equals(GroupId.NONE);
-    }
-
     /** The listing fills in what an earlier release has not stored. */
     public CopyLabel readLabel(Listing listing) throws IOException {
         return ChecksummedFile.read(labelFile(), LABEL_VERSION, (version, body) -> switch (version) {

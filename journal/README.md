@@ -10,6 +10,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Canonical tasks, and cutting a model into them](canonical-tasks.md)
 - [What a revision costs outside the engines](driving-a-revision.md)
 - [Comparing a revision with an old model](comparing-with-an-old-model.md)
+- [The gate's contract](the-gates-contract.md)
 - [Tool data in PNML that the reader does not know](unknown-tool-data.md)
 - [Generating realistic models of a wanted size](sizing-generated-models.md)
 

@@ -30,6 +30,8 @@ import org.reachline.semantics.warning.Warning;
  * @param undecided what the revision's check has left undecided, named as findings are
  * @param lineChanged the findings of both whose line has changed. They are also unchecked, or else known by name.
  * @param grown the properties whose value, such as a longest time, is larger than the old model's
+ * @param accepted what each name of {@code --accept} has taken out of {@code weakened}
+ * @param acceptable names for {@code --accept} that would take out the rest
  * @param error says why the old model has no verdict, so that a finding may be older than it looks
  */
 @JsonPropertyOrder({"modules", "edits", "new", "known", "fixed"})
@@ -45,6 +47,8 @@ public record RevisionComparison(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lineChanged,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Growth> grown,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Acceptance> accepted,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> acceptable,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     private static final String UNKNOWN = "not known, since the models were not compared: ";
 
@@ -74,7 +78,10 @@ public record RevisionComparison(
             BigInteger from,
             @Nullable BigInteger to) {}
 
-    /** Results that an earlier release stored lack the last six lists. */
+    /** One name of {@code --accept}, with the changes that it has accepted, in words. There may be none. */
+    public record Acceptance(String name, List<String> changes) {}
+
+    /** Results that an earlier release stored lack some of the last eight lists. */
     public RevisionComparison {
         unchecked = Objects.requireNonNullElse(unchecked, List.of());
         newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
@@ -82,6 +89,8 @@ public record RevisionComparison(
         undecided = Objects.requireNonNullElse(undecided, List.of());
         lineChanged = Objects.requireNonNullElse(lineChanged, List.of());
         grown = Objects.requireNonNullElse(grown, List.of());
+        accepted = Objects.requireNonNullElse(accepted, List.of());
+        acceptable = Objects.requireNonNullElse(acceptable, List.of());
     }
 
     /** Returns one that could not be made. Any of the revision's findings may be new, and it may check less. */
@@ -89,7 +98,8 @@ public record RevisionComparison(
         List<String> none = List.of();
         List<String> unknown = List.of(UNKNOWN + cause);
         return new RevisionComparison(
-                none, unknown, none, none, none, findings, List.of(), unknown, none, none, List.of(), null);
+                none, unknown, none, none, none, findings, List.of(), unknown, none, none, List.of(), List.of(), none,
+                null);
     }
 
     /** Says why it is {@link #unfinished}, if it is. */
@@ -124,27 +134,31 @@ public record RevisionComparison(
                 names,
                 lineChanged,
                 grown,
+                accepted,
+                acceptable,
                 error);
     }
 
     /** Takes each finding that the old model has too for known, and so accepts further causes of it. */
     public RevisionComparison knownByName() {
-        Set<String> accepted = Set.copyOf(lineChanged);
+        Set<String> byName = Set.copyOf(lineChanged);
         return new RevisionComparison(
                 modules,
                 edits,
                 fresh,
-                Stream.concat(known.stream(), accepted.stream())
+                Stream.concat(known.stream(), byName.stream())
                         .distinct()
                         .sorted()
                         .toList(),
                 fixed,
-                unchecked.stream().filter(name -> !accepted.contains(name)).toList(),
+                unchecked.stream().filter(name -> !byName.contains(name)).toList(),
                 newWarnings,
                 weakened,
                 undecided,
                 lineChanged,
                 grown,
+                accepted,
+                acceptable,
                 error);
     }
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A named claim about a model.
  *
- * @param spelling what the model's text says, without its layout; empty if the claim comes from elsewhere
+ * @param spelling what the model's text says, without its layout and, at the top level, without its bounds; empty if the claim comes from elsewhere
  * @param configuration the one in which it is judged, or null if it is about the whole graph
  * @param family tells local properties of one name apart. It is equal where they have the same text, bounds aside.
  */
@@ -28,6 +28,10 @@ public record Property(
 
     public Property(String name, Claim claim, Location location, String spelling, @Nullable String configuration) {
         this(name, claim, location, spelling, configuration, "");
+    }
+
+    public Property withClaim(Claim other) {
+        return new Property(name, other, location, spelling, configuration, family);
     }
 
     public boolean isQuery() {

@@ -604,6 +604,24 @@ final class ComparisonTest {
     }
 
     @Test
+    void anAcceptedChangePassesAndIsReported() throws IOException {
+        String looser = LOCAL.replace("within 5", "within 6");
+
+        assertThat(check(LOCAL, looser, "--new-only", "--accept=works")
+                        .expect(3)
+                        .out())
+                .contains("give --accept for each of: m.back", "Nothing to accept for works");
+        assertThat(check(LOCAL, looser, "--new-only", "--accept=m.back")
+                        .expect(0)
+                        .out())
+                .contains("no new finding, but 1 ACCEPTED change", "property m.back is changed in A and B");
+        assertThat(CommandRun.of("check", "--accept=m.back", folder.resolve("old.tnces"))
+                        .expect(2)
+                        .err())
+                .contains("--accept needs --against");
+    }
+
+    @Test
     void stoppingAtAKnownFindingIsUnsure() throws IOException {
         Path junit = folder.resolve("junit.xml");
 

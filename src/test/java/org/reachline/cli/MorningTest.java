@@ -88,27 +88,27 @@ class MorningTest {
 
     @ParameterizedTest
     @CsvSource({"--data, --method=auto", "--cluster, --method=auto", "--cluster, --no-reuse", "--cluster, --fail-fast"})
-    void aShorterModePassesUnlessAFaultThenComesAfterIt(String venue, String option) throws IOException {
+    void aWaitThatASwitchNewlyEndsIsUnsureUntilItIsAccepted(String venue, String option) throws IOException {
         String plant = """
-                module Bin { place room = %d, chips, motor = 1  transition turn : motor[2, 2] -> motor  transition fill : room -> chips on turn }
-                module Shift(time) { place early = 1, over  transition end : early[time, time] -> over }
-                configuration Night { instance bin : Bin }
-                configuration Day extends Night { instance shift : Shift(%d)  invariant fits : bin.chips <= 2 }
-                urgent switch dusk : Day -> Night when shift.over keep bin  initial Day
-                """;
-        Path base = write("shifts/old.tnces", plant.formatted(2, 9));
+                module Bin { place room = 1, chips  transition fill : room[%d, %1$d] -> chips }
+                module Shift { place early = 1, over  transition end : early[6, 6] -> over }
+                configuration Night { instance lamp : Lamp }
+                configuration Day { instance bin : Bin  instance shift : Shift  property fills : bin.room leads to bin.chips within 7 }
+                urgent switch dusk : Day -> Night when shift.over  initial Day
+                """ + LIBRARY;
+        Path base = write("shifts/old.tnces", plant.formatted(2));
+        Path slow = write("shifts/slow.tnces", plant.formatted(30));
 
-        run("check", venue, option, "--new-only", "--against", base, write("shifts/short.tnces", plant.formatted(2, 3)))
+        run("check", venue, option, "--new-only", "--against", base, write("shifts/quick.tnces", plant.formatted(3)))
                 .expect(0);
-        run(
-                        "check",
-                        venue,
-                        option,
-                        "--new-only",
-                        "--against",
-                        base,
-                        write("shifts/hiding.tnces", plant.formatted(3, 3)))
-                .expect(3);
+        run("check", venue, option, "--new-only", "--against", base, slow).expect(3);
+        List<Result> accepted = run(
+                        "check", venue, option, "--new-only", "--json", "--accept=fills", "--against", base, slow)
+                .expect(0)
+                .results();
+        assertThat(accepted.getFirst().against().accepted())
+                .containsExactly(new RevisionComparison.Acceptance(
+                        "fills", List.of("an urgent switch to Night newly ends the wait of property fills in Day")));
     }
 
     @ParameterizedTest
@@ -130,6 +130,8 @@ class MorningTest {
                         List.of(),
                         List.of(),
                         List.of("A.dark", "B.bright"),
+                        List.of(),
+                        List.of(),
                         List.of(),
                         List.of(),
                         List.of(),

@@ -3,32 +3,32 @@ package org.reachline.check.comparison;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
-import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.check.ConfigurationVerdict;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
-import org.reachline.model.Switch;
+import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.Definitions;
 import org.reachline.semantics.warning.Warning;
@@ -39,18 +39,13 @@ final class CheckedModel {
     final Definitions text;
     final Result result;
     private final Map<String, Integer> indexes = new LinkedHashMap<>();
-    private final ListMultimap<Integer, Switch> switches = ArrayListMultimap.create();
     private final Map<Integer, NetDigests> digests = new HashMap<>();
-    private final Supplier<Influences> influences = Suppliers.memoize(() -> new Influences(this, nets()::get));
     private final ListMultimap<String, Assumption> assumptions;
     private final Map<String, AssumedNet> assumed = new HashMap<>();
     private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
-    private final Supplier<Set<String>> cycling = Suppliers.memoize(() -> warnings().stream()
-            .filter(warning -> warning.kind() == Warning.Kind.ZERO_TIME_CYCLE)
-            .flatMap(warning -> warning.subjects().stream())
-            .flatMap(subject -> Stream.ofNullable(subject.configuration()))
-            .collect(Collectors.toSet()));
-    private final Supplier<Set<String>> still = Suppliers.memoize(this::withoutEdges);
+    private final Supplier<Map<String, PropertyResult>> verdicts = Suppliers.memoize(() -> properties().stream()
+            .filter(one -> Allowance.named(one.name()).isEmpty())
+            .collect(Collectors.toMap(PropertyResult::title, one -> one, (first, _) -> first)));
 
     CheckedModel(Sources sources, Result result) {
         parsed = ModelReader.parse(sources);
@@ -59,9 +54,6 @@ final class CheckedModel {
         assumptions = Multimaps.index(
                 parsed.assumptions(), line -> Objects.requireNonNullElse(line.configuration(), Obligation.EVERYWHERE));
         nets().forEach(net -> indexes.put(net.name(), indexes.size()));
-        for (Switch change : model().switches()) {
-            IntStream.of(change.source(), change.target()).distinct().forEach(end -> switches.put(end, change));
-        }
     }
 
     Model model() {
@@ -75,53 +67,6 @@ final class CheckedModel {
     /** Returns those of the configurations, in their order. */
     Set<String> names() {
         return indexes.keySet();
-    }
-
-    /** Returns the switches from and to a configuration. */
-    List<Switch> switchesAt(int configuration) {
-        return switches.get(configuration);
-    }
-
-    Stream<Switch> switchesFrom(int configuration) {
-        return switchesAt(configuration).stream().filter(change -> change.source() == configuration);
-    }
-
-    Stream<Switch> urgentFrom(int configuration) {
-        return switchesFrom(configuration).filter(Switch::urgent);
-    }
-
-    /** Returns the full paths of what the switches from a configuration read. */
-    Stream<String> guardPlaces(int configuration) {
-        return switchesFrom(configuration)
-                .flatMap(change -> change.guard().places())
-                .distinct()
-                .map(place -> nets().get(configuration).places().get(place).name());
-    }
-
-    /** Returns the full paths of what the urgent switches from a configuration keep. */
-    Stream<String> keptAtOnce(int configuration) {
-        return urgentFrom(configuration)
-                .flatMap(change -> change.kept().stream())
-                .map(kept ->
-                        nets().get(configuration).places().get(kept.source()).name())
-                .distinct();
-    }
-
-    Stream<Switch> switchesTo(int configuration) {
-        return switchesAt(configuration).stream().filter(change -> change.target() == configuration);
-    }
-
-    /** Returns a configuration with all that some switches join to it, in either direction and through any others. */
-    Set<Integer> joinedTo(int configuration, Predicate<Switch> joins) {
-        return ImmutableSet.copyOf(Traverser.<Integer>forGraph(index -> switchesAt(index).stream()
-                        .filter(joins)
-                        .flatMap(change -> Stream.of(change.source(), change.target()))
-                        .toList())
-                .breadthFirst(configuration));
-    }
-
-    Influences influences() {
-        return influences.get();
     }
 
     NetDigests digests(int configuration) {
@@ -162,40 +107,49 @@ final class CheckedModel {
         return nets().get(indexOf(configuration));
     }
 
-    boolean isComplete() {
-        return result instanceof Result.Complete;
+    /** Whether its check has come to the point of giving a verdict on each requirement, or listing it as undecided. */
+    boolean isJudged() {
+        return result instanceof Result.Judged;
+    }
+
+    boolean knowsWhatIsEntered() {
+        return result instanceof Result.Judged judged
+                && judged.configurations().stream().allMatch(row -> row.surelyEntered() || row.neverEntered());
     }
 
     /** Without a verdict, only the initial configuration is sure to be entered. */
     Set<String> surelyEntered() {
-        return result instanceof Result.Complete complete
-                ? complete.entered()
+        return result instanceof Result.Judged judged
+                ? judged.entered()
                 : Set.of(nets().get(model().initial()).name());
     }
 
     /** Without a verdict, any configuration may be entered. */
     Set<String> perhapsEntered() {
-        return isComplete() ? surelyEntered() : indexes.keySet();
+        return result instanceof Result.Judged judged
+                ? judged.configurations().stream()
+                        .filter(row -> !row.neverEntered())
+                        .map(ConfigurationVerdict::name)
+                        .collect(ImmutableSet.toImmutableSet())
+                : indexes.keySet();
     }
 
-    boolean mayMove(String configuration) {
-        return !still.get().contains(configuration);
+    List<PropertyResult> properties() {
+        return result instanceof Result.Judged judged ? judged.properties() : List.of();
     }
 
-    boolean mayCycleInNoTime(String configuration) {
-        return cycling.get().contains(configuration);
+    /** Is empty for one of the model's own properties that is undecided, or whose configuration is not entered. */
+    Optional<PropertyResult> verdictOn(Property property) {
+        return Optional.ofNullable(verdicts.get().get(property.title()));
     }
 
-    private Set<String> withoutEdges() {
-        return result instanceof Result.Complete complete
-                ? complete.configurations().stream()
-                        .filter(row -> BigInteger.ZERO.equals(row.edges()))
-                        .map(row -> row.name())
-                        .collect(Collectors.toSet())
-                : Set.of();
+    /** Returns the model without those of its own properties that its check could not decide, since no further one could. */
+    ParsedModel decidedPart() {
+        Set<String> undecided = result instanceof Result.Judged judged ? Set.copyOf(judged.undecidedNames()) : Set.of();
+        return parsed.withProperties(property -> !undecided.contains(property.title()));
     }
 
     List<Warning> warnings() {
-        return result instanceof Result.Complete complete ? complete.warnings() : List.of();
+        return result instanceof Result.Judged judged ? judged.warnings() : List.of();
     }
 }

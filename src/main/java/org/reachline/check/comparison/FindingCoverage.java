@@ -3,9 +3,10 @@ package org.reachline.check.comparison;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.reachline.check.ConfigurationResult;
+import org.reachline.check.ConfigurationVerdict;
 import org.reachline.check.Finding;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -13,27 +14,28 @@ import org.reachline.model.Configuration;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 
-/** Tells which absent findings a complete result rules out. The others it says nothing about. */
+/** Tells which absent findings a result with verdicts rules out. The others it says nothing about. */
 final class FindingCoverage {
-    private final Map<String, ConfigurationResult> configurations;
+    private final Map<String, ConfigurationVerdict> configurations;
     private final Map<String, PropertyResult> properties;
     private final Set<String> undecided;
     private final boolean entersAllOfOld;
     private final ParsedModel parsed;
     private final Map<String, Configuration> nets;
 
-    FindingCoverage(Result.Complete result, Result old, ParsedModel parsed) {
-        configurations = Maps.uniqueIndex(result.configurations(), ConfigurationResult::name);
+    FindingCoverage(Result.Judged result, Result old, ParsedModel parsed) {
+        configurations = Maps.uniqueIndex(
+                List.<ConfigurationVerdict>copyOf(result.configurations()), ConfigurationVerdict::name);
         properties = Maps.uniqueIndex(result.properties(), PropertyResult::title);
-        entersAllOfOld =
-                old instanceof Result.Complete earlier && result.entered().containsAll(earlier.entered());
+        entersAllOfOld = old instanceof Result.Judged earlier
+                && earlier.configurations().stream().allMatch(row -> row.neverEntered() || enters(row.name()));
         undecided = Set.copyOf(result.undecidedNames());
         this.parsed = parsed;
         nets = Maps.uniqueIndex(parsed.model().configurations(), Configuration::name);
     }
 
     boolean rulesOut(Finding absent) {
-        if (undecided.contains(absent.name())) {
+        if (undecided.contains(absent.name()) || undecided.contains(absent.rule())) {
             return false;
         }
         String where = absent.configuration();
@@ -43,12 +45,12 @@ final class FindingCoverage {
         if (where == null) {
             return entersAllOfOld && properties.containsKey(absent.rule()) && !isWaivedAnywhere(absent.rule());
         }
-        ConfigurationResult configuration = configurations.get(where);
+        ConfigurationVerdict configuration = configurations.get(where);
         if (configuration == null) {
             return false;
         }
         return switch (absent.kind()) {
-            case DEADLOCK -> enters(where) && !configuration.deadlock();
+            case DEADLOCK -> enters(where) && !configuration.hasDeadlock();
             case INVARIANT ->
                 enters(where)
                         && requireNonNull(nets.get(where)).invariants().stream()
@@ -77,7 +79,7 @@ final class FindingCoverage {
     }
 
     private boolean enters(String name) {
-        ConfigurationResult configuration = configurations.get(name);
-        return configuration != null && configuration.states().signum() > 0;
+        ConfigurationVerdict configuration = configurations.get(name);
+        return configuration != null && configuration.surelyEntered();
     }
 }

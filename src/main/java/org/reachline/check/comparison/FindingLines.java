@@ -54,13 +54,13 @@ final class FindingLines {
     static Set<Finding> changed(Set<Finding> shared, CheckedModel old, CheckedModel revised) {
         FindingLines before = new FindingLines(old);
         FindingLines after = new FindingLines(revised);
-        boolean bothComplete = old.isComplete() && revised.isComplete();
+        boolean entryIsKnown = old.knowsWhatIsEntered() && revised.knowsWhatIsEntered();
         Set<Finding> changed = new HashSet<>();
         Multimaps.index(shared, finding -> List.of(before.lineOf(finding), after.lineOf(finding)))
                 .asMap()
                 .forEach((lines, findings) -> {
-                    if (!before.form(lines.getFirst(), findings, bothComplete)
-                            .isLike(after.form(lines.getLast(), findings, bothComplete))) {
+                    if (!before.form(lines.getFirst(), findings, entryIsKnown)
+                            .isLike(after.form(lines.getLast(), findings, entryIsKnown))) {
                         changed.addAll(findings);
                     }
                 });
@@ -117,20 +117,20 @@ final class FindingLines {
         return finding.subject() == null ? List.of() : netsByTransition.get().get(finding.subject());
     }
 
-    private NamelessForm form(Set<Integer> line, Collection<Finding> findings, boolean bothComplete) {
+    private NamelessForm form(Set<Integer> line, Collection<Finding> findings, boolean entryIsKnown) {
         List<Integer> configurations = IntStream.range(0, side.nets().size())
                 .filter(index -> line.contains(groups.of(index)))
                 .boxed()
                 .toList();
         NamelessForm form = new NamelessForm(side.model(), configurations);
-        if (bothComplete || line.size() > 1) {
+        if (entryIsKnown || line.size() > 1) {
             // Whether a group is entered at all is decided outside the line. A lone one with a counterexample is.
             entered.forEach(name -> form.label(side.indexOf(name), "entered"));
         }
         line.stream()
                 .flatMap(group -> entrances.get(group).stream())
                 .filter(way -> !line.contains(groups.of(way.source())))
-                .filter(way -> !bothComplete
+                .filter(way -> !entryIsKnown
                         || entered.contains(side.nets().get(way.source()).name()))
                 .forEach(way -> form.label(way.target(), describe(way)));
         for (Finding finding : findings) {

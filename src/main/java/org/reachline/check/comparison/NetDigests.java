@@ -4,8 +4,6 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -97,16 +95,7 @@ final class NetDigests {
                         transition.puts().stream().map(put -> digest("*" + put.weight(), places.get(put.place())))));
     }
 
-    /** Returns the parts that must all hold. A formula implies any whose parts are among its own. */
-    Set<HashCode> conjuncts(Formula formula) {
-        return formula instanceof Formula.And(List<Formula> operands)
-                ? operands.stream()
-                        .flatMap(operand -> conjuncts(operand).stream())
-                        .collect(Collectors.toSet())
-                : Set.of(of(formula));
-    }
-
-    static HashCode inAnyOrder(String operator, Stream<HashCode> operands) {
+    private static HashCode inAnyOrder(String operator, Stream<HashCode> operands) {
         return digest(
                 operator,
                 Hashing.combineUnordered(

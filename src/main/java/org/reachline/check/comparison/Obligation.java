@@ -9,10 +9,10 @@ import org.reachline.check.Finding;
 /**
  * One thing that a model demands of itself. Another of its kind and meaning stands in for it, if it {@link Extent#covers} it.
  *
- * @param name what a report calls it
+ * @param name what a report and {@code --accept} call it
  * @param meaning a digest of what it says, with all names resolved
  * @param where a configuration, {@code module NAME}, or {@link #EVERYWHERE}
- * @param reads the full paths of what it is about
+ * @param reads the full paths of what it is about, or the value of a setting
  * @param finding what a check reports if it is broken, if it has a finding of its own
  */
 record Obligation(
@@ -27,21 +27,14 @@ record Obligation(
 
     /** In the order of a report. */
     enum Kind {
-        SETTING("%s is changed"),
+        SETTING("the setting '%1$s %3$s' is changed"),
         PROPERTY("property %s is %s"),
         PLACE_READ("property %s no longer reads %3$s"),
         OUTPUT_READ("output %3$s, which property %1$s reads, is changed or gone"),
         LIVE_STEPS("property %s is met by other transitions"),
         LIVE_ANYWHERE("property %s is met by other transitions in a further configuration"),
-        WAIT("a switch may end the wait of property %s sooner"),
-        WATCH("an urgent switch leads away from property %s, and keeps what it watches,"),
-        PATHS("an urgent switch may take paths from property %s"),
         INVARIANT("invariant %s is %s"),
         REQUIRED_EVENT("required event %s is %s"),
-        INVARIANT_WATCH("an urgent switch leads away from invariant %s, and keeps what it watches,"),
-        EVENT_WATCH("an urgent switch leads away from required event %s, and keeps what it watches,"),
-        URGENCY("an urgent switch may now come before a breach of %s"),
-        OF_MODULE("%s is %s"),
         DENIED("%s is no longer denied"),
         NOT_ALLOWED("%s is now allowed");
 
@@ -55,9 +48,8 @@ record Obligation(
         /** Whether {@code extends} passes it on. */
         boolean isInherited() {
             return switch (this) {
-                case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, WATCH, INVARIANT, REQUIRED_EVENT -> true;
-                case PATHS, INVARIANT_WATCH, EVENT_WATCH -> true;
-                case SETTING, LIVE_ANYWHERE, WAIT, URGENCY, OF_MODULE, DENIED, NOT_ALLOWED -> false;
+                case PROPERTY, PLACE_READ, OUTPUT_READ, LIVE_STEPS, INVARIANT, REQUIRED_EVENT -> true;
+                case SETTING, LIVE_ANYWHERE, DENIED, NOT_ALLOWED -> false;
             };
         }
     }
@@ -71,21 +63,25 @@ record Obligation(
         boolean covers(Extent other);
     }
 
+    /** The range that a time or a sum of tokens must stay in. A narrower one asks more. */
+    record Bounds(long least, long limit) implements Extent {
+        @Override
+        public boolean covers(Extent other) {
+            return other instanceof Bounds old && least >= old.least && limit <= old.limit;
+        }
+    }
+
     /** For one that reads nothing. */
     Obligation(Kind kind, String name, HashCode meaning, String where) {
         this(kind, name, meaning, Extent.WHOLE, where, List.of(), null);
     }
 
-    /** Returns a further obligation of the same claim. */
-    Obligation as(Kind otherKind, Extent otherExtent) {
-        return new Obligation(otherKind, name, meaning, otherExtent, where, reads, finding);
-    }
-
-    /** Says that a model lacks it. */
-    String loss(boolean hasNamesake) {
-        return kind.loss.formatted(
+    /** Says that a model lacks it in some place. */
+    Loss loss(boolean hasNamesake, String place) {
+        String statement = kind.loss.formatted(
                 name,
                 hasNamesake ? "changed" : "gone",
                 reads.stream().findFirst().orElse(""));
+        return new Loss(statement, name, place, finding == null ? name : finding.rule());
     }
 }

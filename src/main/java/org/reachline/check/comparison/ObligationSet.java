@@ -42,7 +42,7 @@ final class ObligationSet {
     }
 
     /** Says that none of those in some place covers it. */
-    String lossOf(Obligation other, String where) {
-        return other.loss(names.contains(new Named(other.kind(), other.name(), where)));
+    Loss lossOf(Obligation other, String where) {
+        return other.loss(names.contains(new Named(other.kind(), other.name(), where)), where);
     }
 }

@@ -3,16 +3,15 @@ package org.reachline.check.comparison;
 import static org.reachline.check.comparison.NetDigests.digest;
 
 import com.google.common.collect.Streams;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.language.ParsedModel;
@@ -25,8 +24,6 @@ import org.reachline.model.language.text.RequiredEvent;
  * edit. All else is an obligation.
  */
 final class Obligations {
-    private static final List<Allowance> AGAINST_JAMS = List.of(Allowance.DEADLOCK, Allowance.NO_STANDSTILL);
-
     private Obligations() {}
 
     /** The pattern names every part of a model, so that one cannot be added without saying here what it obliges to. */
@@ -58,46 +55,66 @@ final class Obligations {
                                 setting("timing", timing.name().toLowerCase(Locale.ROOT)),
                                 setting("initial", nets.get(initial).name())),
                         new PropertyObligations(side).of(properties, outputReadings),
-                        nets.stream()
-                                .flatMap(net -> invariants(net, side))
-                                .flatMap(one -> watched(one, one.reads(), Kind.INVARIANT_WATCH, side)),
-                        requiredEvents.stream().flatMap(event -> required(event, side))));
+                        nets.stream().flatMap(net -> invariants(net, side)),
+                        requiredEvents.stream().map(event -> required(event, side))));
         };
-    }
-
-    private static Stream<Obligation> watched(
-            Obligation claim, Collection<String> paths, Kind kind, CheckedModel side) {
-        return Stream.concat(Stream.of(claim), Escapes.fromWatch(side, claim, paths, kind, _ -> true, false));
     }
 
     /** Either value of each can hide a fault: one that needs a path, or the lack of one. */
     private static Obligation setting(String keyword, String value) {
-        String line = "the setting '" + keyword + " " + value + "'";
-        return new Obligation(Kind.SETTING, line, digest(line), Obligation.EVERYWHERE);
+        return new Obligation(
+                Kind.SETTING,
+                keyword,
+                digest(keyword + " " + value),
+                Extent.WHOLE,
+                Obligation.EVERYWHERE,
+                List.of(value),
+                null);
     }
 
     /** Those of a configuration, entered or not: its own, the inherited ones and those of its instances. */
     private static Stream<Obligation> invariants(Configuration net, CheckedModel side) {
-        return net.invariants().stream()
-                .map(invariant -> new Obligation(
-                        Kind.INVARIANT,
-                        invariant.name(),
-                        side.digests(side.indexOf(net.name())).of(invariant.formula()),
-                        Extent.WHOLE,
-                        net.name(),
-                        invariant
-                                .formula()
-                                .places()
-                                .distinct()
-                                .map(place -> net.places().get(place).name())
-                                .toList(),
-                        new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, net.name())));
+        NetDigests digests = side.digests(side.indexOf(net.name()));
+        return net.invariants().stream().map(invariant -> {
+            Asked asked = Asked.by(invariant.formula());
+            return new Obligation(
+                    Kind.INVARIANT,
+                    invariant.name(),
+                    digests.of(asked.formula()),
+                    asked.extent(),
+                    net.name(),
+                    invariant
+                            .formula()
+                            .places()
+                            .distinct()
+                            .map(place -> net.places().get(place).name())
+                            .toList(),
+                    new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, net.name()));
+        });
+    }
+
+    /** An invariant's formula. If that bounds a sum, as {@code parts <= 3} does, the number is taken out as its extent. */
+    private record Asked(Formula formula, Extent extent) {
+        static Asked by(Formula formula) {
+            if (!(formula
+                    instanceof Formula.Comparison(Formula.Sum left, Formula.Relation relation, Formula.Sum right))) {
+                return new Asked(formula, Extent.WHOLE);
+            }
+            Formula plain = new Formula.Comparison(
+                    new Formula.Sum(left.places(), 0), relation, new Formula.Sum(right.places(), 0));
+            long bound = right.constant() - left.constant();
+            return switch (relation) {
+                case LESS, AT_MOST -> new Asked(plain, new Obligation.Bounds(Long.MIN_VALUE, bound));
+                case GREATER, AT_LEAST -> new Asked(plain, new Obligation.Bounds(bound, Long.MAX_VALUE));
+                case EQUAL, UNEQUAL -> new Asked(formula, Extent.WHOLE);
+            };
+        }
     }
 
     /** Which transitions send the event, and which act on it, is a matter of the plant. */
-    private static Stream<Obligation> required(RequiredEvent event, CheckedModel side) {
+    private static Obligation required(RequiredEvent event, CheckedModel side) {
         Configuration net = side.nets().get(event.configuration());
-        Obligation claim = new Obligation(
+        return new Obligation(
                 Kind.REQUIRED_EVENT,
                 event.input(),
                 digest(event.input() + " at " + event.receiver()),
@@ -105,47 +122,6 @@ final class Obligations {
                 net.name(),
                 List.of(event.input()),
                 new Finding(Counterexample.Kind.PROPERTY, Allowance.NO_EVENT_LOST.word(), null, net.name()));
-        Stream<String> senders = event.drivers().stream()
-                .map(driver -> net.transitions().get(driver).name());
-        return watched(claim, Stream.concat(claim.reads().stream(), senders).toList(), Kind.EVENT_WATCH, side);
-    }
-
-    /**
-     * Returns what the built-in rules against jams ask of a configuration's urgent switches. One jam can be a deadlock here and a standstill
-     * there. Where no step follows a switch, its guard says what a planned end is.
-     */
-    static Stream<Obligation> jamWatches(CheckedModel side, String net) {
-        FindingRules rules = side.parsed.findingRules();
-        List<Allowance> binding =
-                AGAINST_JAMS.stream().filter(what -> !rules.allows(what, net)).toList();
-        IntPredicate passesJams = index -> {
-            String other = side.nets().get(index).name();
-            return binding.stream().anyMatch(what -> rules.allows(what, other)) && side.mayMove(other);
-        };
-        return AGAINST_JAMS.stream()
-                .map(what ->
-                        Escapes.toAllowance(side, rule(what, net), binding.contains(what) ? passesJams : _ -> false));
-    }
-
-    /** Returns the demand that time does not lock in a configuration once its switches may wait. */
-    static Obligation timeLockWatch(String net) {
-        return rule(Allowance.NO_TIME_LOCK, net);
-    }
-
-    private static Obligation rule(Allowance what, String net) {
-        boolean isDeadlock = what == Allowance.DEADLOCK;
-        return new Obligation(
-                Kind.URGENCY,
-                isDeadlock ? "the ban on deadlocks" : what.word(),
-                digest(what.word()),
-                Extent.WHOLE,
-                net,
-                List.of(),
-                new Finding(
-                        isDeadlock ? Counterexample.Kind.DEADLOCK : Counterexample.Kind.PROPERTY,
-                        what.word(),
-                        null,
-                        net));
     }
 
     /** Returns what some rules demand of a configuration, which their model need not have. */

@@ -7,19 +7,15 @@ import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Claim;
-import org.reachline.model.ClaimScope;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
@@ -27,27 +23,10 @@ import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.OutputReading;
 import org.reachline.semantics.warning.PropertyPlaces;
 
-/** Lists what a model's own properties oblige it to. {@link NewAssumptions} sees to their fairness. Use once. */
+/** Lists what a model's own properties oblige it to. Use once. */
 final class PropertyObligations {
     private final CheckedModel side;
     private final Stream.Builder<Obligation> obligations = Stream.builder();
-
-    /** By the name of a local {@code leads to}, and then by configuration. */
-    private final Map<String, Map<Integer, WaitRoutes>> routes = new HashMap<>();
-
-    private record Bounds(long least, long limit) implements Extent {
-        @Override
-        public boolean covers(Extent other) {
-            return other instanceof Bounds old && least >= old.least && limit <= old.limit;
-        }
-    }
-
-    private record Wait(Bounds bounds, Extent routes) implements Extent {
-        @Override
-        public boolean covers(Extent other) {
-            return other instanceof Wait old && bounds.covers(old.bounds) && routes.covers(old.routes);
-        }
-    }
 
     /** A top-level {@code live} is content with any configuration, so each must have steps like those of some old one. */
     private record LiveAnywhere(List<LiveSteps> sites) implements Extent {
@@ -86,23 +65,19 @@ final class PropertyObligations {
                 ? List.of(leads.trigger() instanceof StateFormula.Fires, leads.response() instanceof StateFormula.Fires)
                 : List.of();
         HashCode text = digest(property.spelling() + stepSides);
-        add(Kind.PROPERTY, property, text, Extent.WHOLE, Obligation.EVERYWHERE, List.of());
+        add(Kind.PROPERTY, property, text, boundsOf(property.claim()), Obligation.EVERYWHERE, List.of());
         PropertyPlaces places = new PropertyPlaces(side.model(), property);
         Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
         List<LiveSteps> sites = new ArrayList<>();
         for (int index = 0; index < side.nets().size(); index++) {
             String where = side.nets().get(index).name();
             Set<String> reads = places.in(index);
-            if (live.isEmpty()) {
-                watchTopLevel(property, text, where, reads);
-            }
             for (String path : reads) {
                 add(Kind.PLACE_READ, property, digest(path, text), Extent.WHOLE, where, List.of(path));
             }
             if (live.isPresent() && !live.get().transitions().get(index).isEmpty()) {
                 LiveSteps steps = new LiveSteps(side, index, live.get(), true);
                 add(Kind.LIVE_STEPS, property, text, steps, where, steps.names());
-                watchTopLevel(property, text, where, steps.names());
                 sites.add(steps);
             }
         }
@@ -124,14 +99,10 @@ final class PropertyObligations {
         }
     }
 
-    private void watchTopLevel(Property property, HashCode text, String where, Collection<String> reads) {
-        Obligation watch = obligation(Kind.WATCH, property, text, Extent.WHOLE, where, reads);
-        Escapes.fromTopLevel(side, watch, new ModeReadings(side, property.claim()))
-                .forEach(obligations);
-    }
-
-    private Stream<Obligation> watchLocal(Obligation claim, IntPredicate mayTakeUp, boolean waits) {
-        return Escapes.fromWatch(side, claim, claim.reads(), Kind.WATCH, mayTakeUp, waits);
+    private static Extent boundsOf(Claim claim) {
+        return claim instanceof Claim.LeadsTo leads
+                ? new Obligation.Bounds(Math.max(leads.least(), 0), leads.limit())
+                : Extent.WHOLE;
     }
 
     private void addLocal(Property property, String where) {
@@ -140,66 +111,28 @@ final class PropertyObligations {
         if (live.isPresent()) {
             LiveSteps steps = new LiveSteps(side, index, live.get(), false);
             add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
-            Obligation claim = add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
-            watchLocal(claim, property.claim().scope()::covers, false).forEach(obligations);
+            add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
             return;
         }
         NetDigests digests = side.digests(index);
-        Set<String> reads = new PropertyPlaces(side.model(), property).in(index);
-        switch (property.claim()) {
-            case Claim.Holds(StateFormula formula, StateFormula premise, var _) -> {
-                HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
-                Obligation claim = add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
-                (isAboutSingleStates(formula) ? watchLocal(claim, _ -> true, false) : Escapes.fromPaths(side, claim))
-                        .forEach(obligations);
-            }
-            case Claim.LeadsTo(
-                    StateFormula trigger,
-                    StateFormula response,
-                    long least,
-                    long limit,
-                    ClaimScope scope) -> {
-                HashCode meaning = digest("leads to", digests.of(trigger), digests.of(response));
-                Bounds bounds = new Bounds(least, limit);
-                Obligation claim = add(Kind.PROPERTY, property, meaning, bounds, where, reads);
-                add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
-                watchLocal(claim, scope::covers, true).forEach(obligations);
-            }
+        HashCode meaning = switch (property.claim()) {
+            case Claim.Holds holds -> digest("holds", digests.of(holds.formula()), digests.of(holds.premise()));
+            case Claim.LeadsTo leads -> digest("leads to", digests.of(leads.trigger()), digests.of(leads.response()));
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());
-        }
+        };
+        add(
+                Kind.PROPERTY,
+                property,
+                meaning,
+                boundsOf(property.claim()),
+                where,
+                new PropertyPlaces(side.model(), property).in(index));
     }
 
-    /** Whether it is an {@code AG} of a condition on the marking, and so says no more than an invariant. */
-    private static boolean isAboutSingleStates(StateFormula formula) {
-        return formula
-                        instanceof
-                        StateFormula.Not(StateFormula.ExistsUntil(StateFormula through, StateFormula.Marking _))
-                && through.equals(StateFormula.truth());
-    }
-
-    private WaitRoutes routesOf(Property property, int configuration) {
-        Map<Integer, WaitRoutes> known = routes.computeIfAbsent(property.name(), _ -> new HashMap<>());
-        WaitRoutes found = known.get(configuration);
-        if (found == null) {
-            found = new WaitRoutes(side, (Claim.LeadsTo) property.claim(), configuration);
-            for (int sharer : found.configurations()) {
-                known.put(sharer, found);
-            }
-        }
-        return found;
-    }
-
-    private Obligation add(
-            Kind kind, Property property, HashCode meaning, Extent extent, String where, Collection<String> reads) {
-        Obligation added = obligation(kind, property, meaning, extent, where, reads);
-        obligations.add(added);
-        return added;
-    }
-
-    private static Obligation obligation(
+    private void add(
             Kind kind, Property property, HashCode meaning, Extent extent, String where, Collection<String> reads) {
         Finding failure = new Finding(Counterexample.Kind.PROPERTY, property.name(), null, property.configuration());
-        return new Obligation(kind, property.name(), meaning, extent, where, reads, failure);
+        obligations.add(new Obligation(kind, property.name(), meaning, extent, where, reads, failure));
     }
 }

@@ -16,10 +16,10 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
@@ -28,10 +28,10 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
-import org.reachline.check.comparison.UrgencyTrial.Outcome;
 import org.reachline.model.language.Edits;
 import org.reachline.model.language.OldModel;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Questions;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
@@ -39,8 +39,9 @@ import org.reachline.semantics.warning.Rewording;
 import org.reachline.semantics.warning.Warning;
 
 /**
- * Compares a revision with an old model by two rules: no obligation goes ({@link Weakenings}), and a finding is known
- * only if its line is unchanged ({@link FindingLines}). Names match exactly, unless the two are the {@link SameModel}.
+ * Compares a revision with an old model. No obligation may go ({@link Weakenings}) or become easier to meet ({@link PropertyEasings},
+ * {@link NewLoops}), and a finding is known only if its line is unchanged ({@link FindingLines}). Names match exactly, unless the two
+ * are the {@link SameModel}.
  */
 public final class RevisionComparer {
     /** However short the time limit, a comparison may take this long. */
@@ -76,46 +77,38 @@ public final class RevisionComparer {
      */
     public static CompletableFuture<Result> add(
             Result result, Result old, Sources sources, CheckOptions options, Checker checker, Executor steps) {
-        List<UrgencyTrial> trials = new ArrayList<>();
-        return CompletableFuture.supplyAsync(
-                        () -> inTime(options, result, () -> compare(result, old, sources, Outcome.NONE, trials::add)),
-                        steps)
-                .thenCompose(byText -> trials.isEmpty()
-                        ? CompletableFuture.completedFuture(byText)
-                        : CompletableFuture.completedFuture(trials.removeFirst())
-                                .thenComposeAsync(trial -> trial.run(checker, options, steps), steps)
-                                .thenApplyAsync(
-                                        tried -> tried.equals(Outcome.NONE)
-                                                ? byText
-                                                : inTime(
-                                                        options,
-                                                        result,
-                                                        () -> compare(result, old, sources, tried, _ -> {})),
-                                        steps));
+        return CompletableFuture.completedFuture(result)
+                .thenComposeAsync(
+                        own -> addUnless(
+                                overdue(options),
+                                options.timeLimitError(),
+                                own,
+                                () -> compare(own, old, sources, new FurtherChecks(checker, options, steps))),
+                        steps);
     }
 
-    /** Reads both models anew each time, so that they take no memory while a trial runs. */
-    static Result compare(Result result, Result old, Sources sources, Outcome tried, Consumer<UrgencyTrial> wanted) {
+    static CompletableFuture<Result> compare(Result result, Result old, Sources sources, FurtherChecks further) {
         RevisionComparer comparer = new RevisionComparer(new CheckedModel(sources, result), old);
-        RevisionComparison comparison = old.status() == Status.INVALID
-                ? comparer.withNothing()
-                : comparer.with(new CheckedModel(OldModel.of(sources), old), sources, tried, wanted);
-        return (sources.asked().knownByName() ? comparison.knownByName() : comparison).addedTo(result);
+        Questions asked = sources.asked();
+        CompletableFuture<RevisionComparison> comparison = old.status() == Status.INVALID
+                ? CompletableFuture.completedFuture(comparer.withNothing())
+                : comparer.with(new CheckedModel(OldModel.of(sources), old), asked.accept(), further);
+        return comparison.thenApply(made -> (asked.knownByName() ? made.knownByName() : made).addedTo(result));
     }
 
-    private static Result inTime(CheckOptions options, Result result, Supplier<Result> compared) {
-        BooleanSupplier overdue = options.timeLimitMillis() > 0
+    private static BooleanSupplier overdue(CheckOptions options) {
+        return options.timeLimitMillis() > 0
                 ? Interruption.after(Duration.ofMillis(Math.max(options.timeLimitMillis(), LEAST_MILLIS)))
                 : () -> false;
-        return addUnless(overdue, options.timeLimitError(), result, compared);
     }
 
-    static Result addUnless(BooleanSupplier overdue, String cause, Result result, Supplier<Result> compared) {
+    static CompletableFuture<Result> addUnless(
+            BooleanSupplier overdue, String cause, Result result, Supplier<CompletableFuture<Result>> compared) {
         try {
             return Interruption.call(overdue, compared);
         } catch (CancellationException interrupted) {
             Interruption.poll();
-            return uncompared(result, cause);
+            return CompletableFuture.completedFuture(uncompared(result, cause));
         }
     }
 
@@ -139,59 +132,91 @@ public final class RevisionComparer {
                 undecided(),
                 none,
                 List.of(),
+                List.of(),
+                none,
                 doubt(now));
     }
 
-    private RevisionComparison with(CheckedModel old, Sources sources, Outcome tried, Consumer<UrgencyTrial> wanted) {
+    private CompletableFuture<RevisionComparison> with(CheckedModel old, List<String> accept, FurtherChecks further) {
         Edits edits = Edits.between(old.text, revised.text);
         boolean same = SameModel.test(old, revised);
-        Weakenings weakenings = new Weakenings(old, revised, edits, same, tried);
-        weakenings.trial(sources).ifPresent(wanted);
+        Weakenings weakenings = new Weakenings(old, revised, edits, same);
         Set<Finding> fresh = lacking(now, before, RevisionComparer::sortOf, same);
         Set<Finding> gone = lacking(before, now, RevisionComparer::sortOf, same);
         Set<Finding> shared = Sets.difference(now, fresh);
         Set<Finding> lineChanged = same ? Set.of() : FindingLines.changed(shared, old, revised);
-        Set<Finding> fixed = revised.result instanceof Result.Complete complete
-                ? Set.copyOf(Sets.filter(
-                        Sets.difference(gone, weakenings.unasked()),
-                        new FindingCoverage(complete, oldResult, revised.parsed)::rulesOut))
-                : Set.of();
-        return new RevisionComparison(
-                edits.modules(),
-                edits.descriptions(),
-                names(fresh),
-                names(Sets.difference(shared, lineChanged)),
-                names(fixed),
-                names(Sets.union(Sets.difference(gone, fixed), lineChanged)),
-                newWarnings(old, same),
-                weakenings.lines(),
-                undecided(),
-                names(lineChanged),
-                same ? List.of() : grown(weakenings.unasked()),
-                doubt(fresh));
+        List<Warning> newWarnings = newWarnings(old, same);
+        boolean mayPass = revised.isJudged() && fresh.isEmpty() && undecided().isEmpty();
+        CompletableFuture<List<Loss>> easings =
+                mayPass && !same ? easings(old, further) : CompletableFuture.completedFuture(List.of());
+        return easings.thenApply(eased -> {
+            Acceptances acceptances = new Acceptances(
+                    accept,
+                    Stream.concat(weakenings.losses().stream(), eased.stream()).toList(),
+                    old);
+            Set<Finding> fixed = fixed(Sets.difference(gone, weakenings.unasked()), eased);
+            Set<Finding> unsought = Sets.filter(Sets.difference(gone, fixed), finding -> !acceptances.excuse(finding));
+            return new RevisionComparison(
+                    edits.modules(),
+                    edits.descriptions(),
+                    names(fresh),
+                    names(Sets.difference(shared, lineChanged)),
+                    names(fixed),
+                    names(Sets.union(unsought, lineChanged)),
+                    newWarnings,
+                    Loss.lines(acceptances.remaining()),
+                    undecided(),
+                    names(lineChanged),
+                    same ? List.of() : grown(old, weakenings.unasked()),
+                    acceptances.given(),
+                    acceptances.suggested(),
+                    doubt(fresh));
+        });
     }
 
-    /** A value that is left out has no bound, unless the property now asks something else. */
-    private List<RevisionComparison.Growth> grown(Set<Finding> unasked) {
+    /** Asks one thing after another, so that the job never has more than one check under way. */
+    private CompletableFuture<List<Loss>> easings(CheckedModel old, FurtherChecks further) {
+        PropertyEasings properties = new PropertyEasings(old, revised);
+        CompletableFuture<List<Loss>> all = new NewLoops(old, revised, further).losses();
+        for (Easing easing :
+                List.of(new Vacuity(further), new NeedOfFairness(further), new CutWaits(old, revised, further))) {
+            all = all.thenCompose(first -> properties
+                    .losses(easing)
+                    .thenApply(
+                            more -> Stream.concat(first.stream(), more.stream()).toList()));
+        }
+        return all;
+    }
+
+    private Set<Finding> fixed(Set<Finding> stillAsked, List<Loss> eased) {
+        if (!(revised.result instanceof Result.Judged judged)) {
+            return Set.of();
+        }
+        FindingCoverage coverage = new FindingCoverage(judged, oldResult, revised.parsed);
+        return stillAsked.stream()
+                .filter(finding ->
+                        coverage.rulesOut(finding) && eased.stream().noneMatch(loss -> loss.mayHide(finding)))
+                .collect(Collectors.toSet());
+    }
+
+    /** A value that is left out has no bound, unless the property now asks something else or the states were not counted. */
+    private List<RevisionComparison.Growth> grown(CheckedModel old, Set<Finding> unasked) {
         Map<String, BigInteger> earlier = new HashMap<>();
-        for (PropertyResult property : properties(oldResult)) {
+        for (PropertyResult property : old.properties()) {
             if (property.value() != null) {
                 earlier.put(property.title(), property.value());
             }
         }
         List<RevisionComparison.Growth> grown = new ArrayList<>();
-        for (PropertyResult property : properties(revised.result)) {
+        for (PropertyResult property : revised.properties()) {
             BigInteger from = earlier.get(property.title());
             BigInteger to = property.value();
-            if (from != null && (to == null ? !unasked.contains(Finding.of(property)) : to.compareTo(from) > 0)) {
+            boolean unbounded = revised.result instanceof Result.Complete && !unasked.contains(Finding.of(property));
+            if (from != null && (to == null ? unbounded : to.compareTo(from) > 0)) {
                 grown.add(new RevisionComparison.Growth(property.name(), property.configuration(), from, to));
             }
         }
         return grown;
-    }
-
-    private static List<PropertyResult> properties(Result result) {
-        return result instanceof Result.Complete complete ? complete.properties() : List.of();
     }
 
     /**
@@ -254,7 +279,7 @@ public final class RevisionComparer {
     }
 
     private List<String> ownPropertiesAmong(Set<String> wanted) {
-        return names(properties(revised.result).stream()
+        return names(revised.properties().stream()
                 .map(Finding::of)
                 .filter(property -> property.isOwnProperty() && wanted.contains(property.name()))
                 .collect(Collectors.toSet()));

@@ -2,6 +2,7 @@ package org.reachline.check.plan;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,7 @@ public final class Planner implements AutoCloseable {
     private final WholeGraphs wholeGraphs;
     private final TaskAnswerer answerer;
     private final TaskHistory history;
+    private final UndecidedOldModels oldModels;
     private final Executor planners = ThreadPools.growing("plan-", STACK_BYTES);
 
     public Planner(Store store, MemoryPool memory) {
@@ -77,6 +79,11 @@ public final class Planner implements AutoCloseable {
                 leastKeptMillis,
                 planners);
         history = new TaskHistory(store);
+        oldModels = new UndecidedOldModels(store, memory.limitBytes(), planners, InstantSource.system());
+    }
+
+    public UndecidedOldModels oldModels() {
+        return oldModels;
     }
 
     /** Whether these options let a task take the result of an identical one. A forced method is always run. */

@@ -58,6 +58,12 @@ public final class AgainstText {
         if (!against.weakened().isEmpty()) {
             remarks.add("it CHECKS LESS");
         }
+        long accepted = against.accepted().stream()
+                .filter(one -> !one.changes().isEmpty())
+                .count();
+        if (accepted > 0) {
+            remarks.add(Wording.count(accepted, "ACCEPTED change"));
+        }
         if (!against.grown().isEmpty()) {
             remarks.add(Wording.count(against.grown().size(), "GROWN value"));
         }
@@ -107,7 +113,7 @@ public final class AgainstText {
                 .toList();
     }
 
-    /** Returns what was edited, fixed, left unchecked and weakened, and the new warnings. */
+    /** Returns what was edited, fixed, left unchecked, weakened and accepted, and the new warnings. */
     static List<String> details(RevisionComparison against) {
         List<String> lines = new ArrayList<>();
         if (against.error() != null) {
@@ -134,6 +140,16 @@ public final class AgainstText {
             lines.add("Checks less:");
         }
         against.weakened().forEach(line -> lines.add("  " + line));
+        if (!against.acceptable().isEmpty()) {
+            lines.add("If that is meant, give --accept for each of: " + String.join(", ", against.acceptable()));
+        }
+        for (RevisionComparison.Acceptance given : against.accepted()) {
+            lines.add(
+                    given.changes().isEmpty()
+                            ? "Nothing to accept for " + given.name()
+                            : "Accepted for " + given.name() + ":");
+            given.changes().forEach(line -> lines.add("  " + line));
+        }
         against.grown().forEach(growth -> lines.add("Grown: " + describe(growth)));
         if (!against.newWarnings().isEmpty()) {
             lines.add("New warnings:");

@@ -17,6 +17,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.check.comparison.RevisionComparer;
+import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.local.LocalChecker;
@@ -135,9 +136,13 @@ final class LocalChecks implements Checks {
     }
 
     private CompletableFuture<Result> checkOld() {
-        return new Check("old", () -> requireNonNull(old), options.withoutFailFast(), null)
+        Sources model = requireNonNull(old);
+        UndecidedOldModels.Plan plan =
+                checker.oldModels().plan(() -> model, options.withoutFailFast()).join();
+        return new Check("old", () -> model, plan.options(), null)
                 .start()
-                .result();
+                .result()
+                .thenCompose(plan.finish());
     }
 
     private static boolean deservesMoreRoom(Result result, OpenModels.Seat seat) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.ConstantValues;
@@ -34,6 +35,13 @@ public final class Revisions {
             description = "Also say what was edited since this model, and which findings are new, known or fixed.")
     private @Nullable Path against;
 
+    @Option(
+            names = "--accept",
+            paramLabel = "NAME",
+            description =
+                    "With --against: accept the change to this requirement, and record that in the result. May be repeated.")
+    private List<String> accepted = new ArrayList<>();
+
     @Mixin
     private IgnoredToolData ignoredTools;
 
@@ -48,7 +56,9 @@ public final class Revisions {
 
     /** Returns a model's files together with those that every model is to have. */
     public Sources complete(Sources model) {
-        return ignoredTools.addTo(constants.addTo(knownByName.addTo(formulas.addTo(model))));
+        Sources reviewed =
+                accepted.isEmpty() ? model : model.asking(model.asked().accepting(accepted));
+        return ignoredTools.addTo(constants.addTo(knownByName.addTo(formulas.addTo(reviewed))));
     }
 
     public InputFiles inputs() {
@@ -65,6 +75,7 @@ public final class Revisions {
     public @Nullable Sources old() {
         if (against == null) {
             checkArgument(!knownByName.isGiven(), "--known-by-name needs --against");
+            checkArgument(accepted.isEmpty(), "--accept needs --against");
             return null;
         }
         Sources files = Sources.collect(against);

@@ -104,11 +104,11 @@ final class ClusterJob {
     }
 
     private CompletableFuture<Result> checkOld() {
-        return check(
-                () -> read(OldModel.of(sources.get())),
-                Duration.ZERO,
-                spent,
-                spec.options().withoutFailFast());
+        Supplier<Sources> old = Suppliers.memoize(() -> OldModel.of(sources.get()));
+        return runner.oldModels()
+                .plan(old, spec.options().withoutFailFast())
+                .thenCompose(plan -> check(() -> read(old.get()), Duration.ZERO, spent, plan.options())
+                        .thenCompose(plan.finish()));
     }
 
     private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, CheckOptions options) {

@@ -24,6 +24,7 @@ import org.reachline.check.plan.AssembledRun;
 import org.reachline.check.plan.PlannedRace;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.RunRequest;
+import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -125,6 +126,10 @@ public final class ClusterRunner implements TaskRunner {
     @Override
     public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
         return planner.trace(task, sightings, allowance);
+    }
+
+    UndecidedOldModels oldModels() {
+        return planner.oldModels();
     }
 
     @Override

@@ -19,6 +19,7 @@ import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.engine.ClusterRunner;
 import org.reachline.explore.node.LocalExplorer;
@@ -108,6 +109,10 @@ public final class LocalChecker implements AutoCloseable {
             openMore();
         });
         return check;
+    }
+
+    public UndecidedOldModels oldModels() {
+        return planner.oldModels();
     }
 
     /** Cancels the jobs that have not ended, and waits until the results of the others are stored. */

@@ -8,9 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
@@ -25,7 +23,6 @@ import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.expansion.ExpandedText;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.pnml.PnmlReader;
-import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.FileParser;
 import org.reachline.model.language.syntax.Statement;
 import org.reachline.model.language.text.Definitions;
@@ -67,7 +64,7 @@ public final class ModelReader {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
             }
-            return readText(files, main, questions, Optional::of);
+            return readText(files, main, questions);
         }
         if (!questions.constants().isEmpty()) {
             throw new ModelException(main.name(), "a PNML net has no constants that could be set");
@@ -83,17 +80,6 @@ public final class ModelReader {
             properties = readFormulas(file, net.model());
         }
         return new ParsedModel(net.model(), properties, net.unread());
-    }
-
-    /** Reads a text that has been read before, as if no switch out of some configurations were urgent, and some rules were allowed nowhere. */
-    public static ParsedModel parseWithoutUrgency(Sources sources, Set<String> configurations, Set<String> rules) {
-        FileIndex files = new FileIndex(sources);
-        return readText(files, files.main(), sources.asked(), declaration -> switch (declaration) {
-            case Declaration.Switch change
-            when configurations.contains(change.source().text()) -> Optional.of(change.withoutUrgency());
-            case Declaration.Allow allow when rules.contains(allow.name().text()) -> Optional.empty();
-            default -> Optional.of(declaration);
-        });
     }
 
     /** Whether the files parse and declare something, but neither have nor need a configuration: they are there to be imported. */
@@ -205,11 +191,10 @@ public final class ModelReader {
         return file.read(reader);
     }
 
-    private static ParsedModel readText(
-            FileIndex files, SourceFile main, Questions questions, Function<Declaration, Optional<Declaration>> edit) {
+    private static ParsedModel readText(FileIndex files, SourceFile main, Questions questions) {
         ModelBuilder builder = new ModelBuilder();
         ExpandedText expansion = expansion(files, main, questions.constants());
-        expansion.declarations().forEach(declaration -> edit.apply(declaration).ifPresent(builder::add));
+        expansion.declarations().forEach(builder::add);
         Model model = builder.build(main.name());
         String query = questions.query();
         return new ParsedModel(

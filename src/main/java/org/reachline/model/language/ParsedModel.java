@@ -45,6 +45,11 @@ public record ParsedModel(
 
     /** Returns it with only those properties that a test accepts. */
     public ParsedModel withProperties(Predicate<Property> kept) {
+        return asking(findingRules, properties.stream().filter(kept).toList());
+    }
+
+    /** Returns the same plant under other rules, and with other properties. */
+    public ParsedModel asking(FindingRules rules, List<Property> others) {
         return new ParsedModel(
                 model,
                 openInputs,
@@ -53,8 +58,8 @@ public record ParsedModel(
                 droppedInvariants,
                 bases,
                 guardHashes,
-                findingRules,
-                properties.stream().filter(kept).toList(),
+                rules,
+                others,
                 outputReadings,
                 assumptions,
                 unreadToolData);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param formulas the name, among the model's files, of a Model Checking Contest formula file
  * @param query a formula whose states are to be counted, in place of judging any property
  * @param knownByName whether a finding that the old model has too is known even if its line has changed
+ * @param accept the requirements whose changes a comparison accepts. They are sorted, like the constants.
  * @param constants values that replace those of the model's constants. They are sorted, since a job's identity has them.
  * @param ignoreToolData the tools whose unknown data in a PNML net is taken for layout
  */
@@ -26,19 +27,30 @@ public record Questions(
         @Nullable String formulas,
         @Nullable String query,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> accept,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoreToolData) {
-    public static final Questions NONE = new Questions(null, null, false, Map.of(), List.of());
+    public static final Questions NONE = new Questions(null, null, false, List.of(), Map.of(), List.of());
 
     public Questions(
             @Nullable String formulas,
             @Nullable String query,
             boolean knownByName,
+            @Nullable List<String> accept,
             @Nullable Map<String, Integer> constants,
             @Nullable List<String> ignoreToolData) {
         this.formulas = formulas;
         this.query = query;
         this.knownByName = knownByName;
+        List<String> names = accept == null ? List.of() : accept;
+        checkArgument(
+                names.stream().allMatch(name -> name != null && !name.isBlank()),
+                "a change can only be accepted by its name");
+        this.accept = names.stream()
+                .map(name -> normalized(name.strip()))
+                .distinct()
+                .sorted()
+                .toList();
         this.ignoreToolData = ignoreToolData == null ? List.of() : List.copyOf(ignoreToolData);
         SortedMap<String, Integer> sorted = new TreeMap<>();
         if (constants != null) {
@@ -55,25 +67,29 @@ public record Questions(
     }
 
     Questions withFormulas(String file) {
-        return new Questions(file, query, knownByName, constants, ignoreToolData);
+        return new Questions(file, query, knownByName, accept, constants, ignoreToolData);
     }
 
     public Questions withKnownByName() {
-        return new Questions(formulas, query, true, constants, ignoreToolData);
+        return new Questions(formulas, query, true, accept, constants, ignoreToolData);
+    }
+
+    public Questions accepting(List<String> names) {
+        return new Questions(formulas, query, knownByName, names, constants, ignoreToolData);
     }
 
     /** The tools are added to any that are ignored already. */
     Questions ignoring(List<String> tools) {
         List<String> all =
                 Stream.concat(ignoreToolData.stream(), tools.stream()).toList();
-        return new Questions(formulas, query, knownByName, constants, all);
+        return new Questions(formulas, query, knownByName, accept, constants, all);
     }
 
     /** The values replace any that were set for the same constants. */
     Questions withConstants(Map<String, Integer> values) {
         Map<String, Integer> all = new TreeMap<>(constants);
-        all.putAll(new Questions(null, null, false, values, null).constants);
-        return new Questions(formulas, query, knownByName, all, ignoreToolData);
+        all.putAll(new Questions(null, null, false, List.of(), values, null).constants);
+        return new Questions(formulas, query, knownByName, accept, all, ignoreToolData);
     }
 
     /** Returns a name in the form that it has in a model's text. */

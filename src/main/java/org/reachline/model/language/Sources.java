@@ -74,7 +74,7 @@ public record Sources(
                 files,
                 links,
                 null,
-                new Questions(null, formula, false, asked().constants(), asked().ignoreToolData()));
+                new Questions(null, formula, false, List.of(), asked().constants(), asked().ignoreToolData()));
     }
 
     /** Returns the same model with other values for some constants. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
@@ -33,7 +34,12 @@ public final class InstantTransitions {
 
     /** False if the net surely has no such cycle. */
     public boolean mayCycle() {
-        return repeatable.stream().anyMatch(index -> transitions.get(index).spontaneous());
+        return spontaneous().findAny().isPresent();
+    }
+
+    /** Returns the spontaneous ones among them. Each step of such a cycle has one. */
+    public IntStream spontaneous() {
+        return repeatable.stream().filter(index -> transitions.get(index).spontaneous());
     }
 
     /** Finds a cycle that needs no signal and no second token, and so runs at once whenever a token enters it. */

@@ -1,5 +1,6 @@
 package org.reachline.semantics.warning;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +26,29 @@ public record Warning(Kind kind, Location location, String message, List<Subject
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Subject(@Nullable String name, @Nullable String configuration) {
+        private static final String DOUBT = "not ruled out";
+
         static Subject of(String configuration) {
             return new Subject(null, configuration);
+        }
+
+        /** Returns the one that stands for those that are too many to list. No name of a model has a space. */
+        static Subject more(int count, String digest) {
+            return new Subject("and " + count + " more (" + digest + ")", null);
+        }
+
+        /** Returns the one of a configuration in which the search was not finished. */
+        static Subject doubtIn(String configuration) {
+            return new Subject(DOUBT, configuration);
+        }
+
+        @JsonIgnore
+        public boolean isDoubt() {
+            return DOUBT.equals(name);
+        }
+
+        public boolean standsForMore() {
+            return name != null && name.startsWith("and ");
         }
     }
 

@@ -104,7 +104,7 @@ public final class Warnings {
         if (unnamed > 0) {
             String digest = digest(subjects.subList(MOST_FURTHER_SUBJECTS, subjects.size()));
             subjects = new ArrayList<>(subjects.subList(0, MOST_FURTHER_SUBJECTS));
-            subjects.add(new Subject("and " + unnamed + " more (" + digest + ")", null));
+            subjects.add(Subject.more(unnamed, digest));
         }
         return Stream.concat(
                 ofOneKind.stream().limit(MOST_OF_A_KIND - 1),

@@ -64,7 +64,7 @@ public final class ZeroTimeCycles {
                 net.location(),
                 "a cycle that takes no time is not ruled out in %s, since only some states were searched for one; write 'deny zero_time_cycle' to have all searched"
                         .formatted(net.name()),
-                List.of(new Warning.Subject("not ruled out", net.name())));
+                List.of(Warning.Subject.doubtIn(net.name())));
     }
 
     private static Warning warning(List<Transition> cycle, List<Configuration> nets) {

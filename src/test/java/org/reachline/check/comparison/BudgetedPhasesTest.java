@@ -3,6 +3,7 @@ package org.reachline.check.comparison;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.reachline.testing.ExtremeModels.repeat;
 
 import java.util.concurrent.CancellationException;
@@ -18,6 +19,7 @@ import org.reachline.check.Status;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.JobBudget;
@@ -68,14 +70,19 @@ class BudgetedPhasesTest {
 
     @Test
     void aComparisonPastTheTimeLimitVouchesForNothing() {
-        Result result = RevisionComparer.addUnless(() -> true, "too late", FAILED, BudgetedPhasesTest::compare);
+        Result result = RevisionComparer.addUnless(() -> true, "too late", FAILED, BudgetedPhasesTest::compare)
+                .join();
         RevisionComparison against = requireNonNull(((Result.Unanswered) result).against());
 
         assertThat(against.verdict(Status.COMPLETE)).isEqualTo(RevisionComparison.Verdict.UNSURE);
         assertThat(against.whyUnfinished()).get().asString().endsWith("too late");
     }
 
-    private static Result compare() {
-        return RevisionComparer.compare(FAILED, FAILED, REVISION, UrgencyTrial.Outcome.NONE, _ -> {});
+    private static CompletableFuture<Result> compare() {
+        return RevisionComparer.compare(
+                FAILED,
+                FAILED,
+                REVISION,
+                new FurtherChecks((_, _) -> fail("a further check"), CheckOptions.DEFAULT, Runnable::run));
     }
 }

@@ -159,12 +159,8 @@ final class HiddenFaultsTest {
     private record Trap(String marker, String switches, Fault fault) {}
 
     private static final List<Trap> TRAPS = List.of(
-            new Trap("#base", ESCAPE, new Fault("invariant rule : not press.stuck", "#press", JAM)),
-            new Trap("#base", ESCAPE, new Fault("property rule : live press.finish", "#press", JAM)),
-            new Trap("#base", ESCAPE, new Fault("property rule : AG EF press.idle", "#press", JAM)),
             new Trap("#base", ESCAPE, new Fault("property rule : press.busy leads to press.done", "#press", JAM)),
             new Trap("#base", DETOUR, new Fault("property rule : press.busy leads to press.done", "#press", JAM)),
-            new Trap("#top", ESCAPE, new Fault("property rule : AG (in A implies not press.stuck)", "#press", JAM)),
             new Trap(
                     "#top",
                     ESCAPE,
@@ -190,7 +186,7 @@ final class HiddenFaultsTest {
     }
 
     @Test
-    void noEditFarFromAFaultHidesIt(@TempDir Path folder) {
+    void noEditFarFromAnUnansweredWaitHidesIt(@TempDir Path folder) {
         Set<Trap> sprung = new HashSet<>();
         List<String> passed = new ArrayList<>();
         try (RevisionGate gate = new RevisionGate(folder)) {

@@ -3,15 +3,11 @@ package org.reachline.check.comparison;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.RevisionComparison;
@@ -20,7 +16,7 @@ import org.reachline.check.RevisionComparison.Verdict;
 import org.reachline.testing.KnownIssue;
 
 /** A revision passes if each of the old model's claims is still checked in its context, and only then. */
-final class ObligationsTest {
+final class ObligationsTest extends WithGate {
     private static final String PRESS = """
             module Press(stroke) { place idle = 1, busy  output condition working = busy
               transition start : idle[1, 1] -> busy  transition finish : busy[stroke, stroke] -> idle  %s }
@@ -32,21 +28,6 @@ final class ObligationsTest {
             configuration A { instance press : Press(3)  property quick : press.busy leads to press.idle within 5 }
             initial A
             """;
-
-    private static final String UNWATCHED =
-            "an urgent switch leads away from property %s, and keeps what it watches, in %s";
-
-    private RevisionGate gate;
-
-    @BeforeEach
-    void open(@TempDir Path folder) {
-        gate = new RevisionGate(folder);
-    }
-
-    @AfterEach
-    void close() {
-        gate.close();
-    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -79,8 +60,8 @@ final class ObligationsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            urgent switch go : A -> B when press.busy keep press | a switch may end the wait of property quick sooner in A
-            urgent switch go : A -> B when press.idle and press.busy == 0 |
+            urgent switch go : A -> B when press.busy keep press | an urgent switch to B newly ends the wait of property quick in A
+            urgent switch go : A -> B when press.idle and press.busy == 0 | property quick is newly vacuous in A
             switch go : A -> B when press.busy                   |
             """)
     void aNewSwitchCutsAWaitOnlyIfTheWaitHasToTakeIt(String change, String told) {
@@ -131,21 +112,6 @@ final class ObligationsTest {
         expect(old, old.replace(from, to), null);
     }
 
-    @Test
-    void aNewModeMayRestartAWaitingInstanceButNotHandItToAModeWithoutTheProperty() {
-        String revised = LINE + """
-                configuration B extends A { instance press : Press(9) }  configuration C { instance press : Press(9) }
-                switch go : A -> B  urgent switch away : B -> C when press.busy
-                """;
-
-        expect(LINE, revised, null);
-        expect(LINE, revised + "keep press", UNWATCHED.formatted("quick", "B"));
-        expect(LINE, revised.replace("B -> C", "B -> Via") + """
-                keep press  urgent switch onward : Via -> C keep press
-                configuration Via { instance press : Press(9)  property quick : press.busy leads to press.idle within 5 }
-                """, UNWATCHED.formatted("quick", "B"));
-    }
-
     @ParameterizedTest
     @CsvSource({
         "initial B, initial A",
@@ -156,130 +122,6 @@ final class ObligationsTest {
         String old = LINE + "configuration B extends A { }  switch go : A -> B  switch back : B -> A";
 
         expect(old, old.replace("initial A", settings), "the setting '" + lost + "' is changed");
-    }
-
-    @Test
-    void aJamMayNotBeHandedToAModeWithoutItsLive() {
-        String text = PRESS + """
-                module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
-                configuration A { instance press : Press(3)  instance lamp : Lamp  property works : live press }  initial A
-                """;
-        String limp =
-                "configuration B { instance press : Press(3)  instance lamp : Lamp }  urgent switch go : A -> B when press.stuck keep all";
-
-        expectLines(
-                text.formatted(""),
-                text.formatted("place stuck  anytime transition jam : busy -> stuck") + limp,
-                List.of("works is not shown to hold without urgent switches", UNWATCHED.formatted("works", "A")));
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            property sound : AG (press.idle or press.busy)
-            property sound : AG (press.busy implies AX press.idle)
-            invariant sound : press.idle or press.busy
-            """)
-    void aJamMayNotBeHandedToAModeWithoutItsFormula(String claim) {
-        String text = PRESS + "configuration A { instance press : Press(3)  " + claim + " }  initial A\n";
-        String old = text.formatted("");
-        String jamming = text.formatted(
-                "place stuck  transition jam : busy[3, 3] -> stuck  transition clear : stuck[1, 1] -> idle");
-        String hidden = jamming + """
-                configuration B { instance press : Press(3) }
-                urgent switch close : A -> B when press.busy keep all  urgent switch open : B -> A when press.idle keep all
-                """;
-
-        assertThat(gate.verdict(old, jamming)).isEqualTo(Verdict.NEW);
-        assertThat(gate.verdict(old, hidden))
-                .as("the verdict on the hidden jam")
-                .isIn(Verdict.NEW, Verdict.UNSURE);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            invariant sound : press.idle or press.busy             |
-            property sound : AG (press.idle or press.busy)         |
-            property sound : AG (press.busy implies AX press.idle) | an urgent switch may take paths from property sound in A
-            """)
-    void anotherModeCanTakeUpOnlyAFormulaAboutSingleStates(String claim, String told) {
-        String old = PRESS.formatted("") + "configuration A { instance press : Press(3)  " + claim + " } initial A ";
-
-        expect(old, old + "configuration B extends A { }  urgent switch go : A -> B when press.busy keep all", told);
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            AG not eye.seen                    | ''         | true
-            in A implies AG not eye.seen       | ''         | true
-            AG (in A implies not eye.seen)     | ''         | false
-            AG not eye.seen                    | remove eye | false
-            """)
-    void anUrgentSwitchMayLeadOnlyToWhereATopLevelPropertyAsksNoLess(String formula, String members, boolean passes) {
-        String old = PRESS.formatted("place stuck  output condition jammed = stuck") + """
-                module Eye { input condition jam  place blind = 1, seen  transition see : blind -> seen when jam }
-                configuration A { instance press : Press(3)  instance eye : Eye  connect press.jammed -> eye.jam }
-                initial A  property sound :
-                """ + formula;
-
-        expect(
-                old,
-                old + " configuration B extends A { " + members
-                        + " }  urgent switch go : A -> B when press.busy keep all",
-                passes ? null : UNWATCHED.formatted("sound", "A"));
-    }
-
-    @Test
-    void aPropertyThatReadsNoPlaceMayNotBeLeftBehind() {
-        String text = """
-                module Part { place raw = 1, good, bad  transition cut : raw[1, 2] -> good  %s }
-                module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
-                configuration A { instance part : Part  instance lamp : Lamp }
-                configuration Done extends A { }  configuration Aside extends A { }
-                urgent switch ship : A -> Done when part.good keep all  switch pause : Done -> Aside
-                switch fetch : Aside -> Done when part.good keep all
-                initial A  property ships : AG (in A implies EF in Done)
-                """;
-        String old = text.formatted("");
-        String broken = text.formatted("transition spoil : raw[1, 2] -> bad");
-
-        assertThat(gate.verdict(old, broken)).isEqualTo(Verdict.NEW);
-        assertThat(gate.verdict(old, broken + "urgent switch park : A -> Aside when part.raw keep all"))
-                .isEqualTo(Verdict.UNSURE);
-    }
-
-    @Test
-    void anOldUrgentSwitchMayNotGainACause() {
-        String text = PRESS.formatted("place stuck  transition jam : busy[5, inf] -> stuck") + """
-                module Relay { input condition coil  place open = 1, closed  transition pull : open -> closed when coil }
-                configuration A { instance press : Press(%d)  instance relay : Relay  %s  invariant sound : not press.stuck }
-                configuration B { instance press : Press(3) }
-                urgent switch go : A -> B when relay.closed keep press  switch service : A -> B  initial A
-                """;
-
-        String cause = "connect press.working -> relay.coil";
-
-        expect(text.formatted(3, ""), text.formatted(2, ""), null);
-        expect(text.formatted(3, ""), text.formatted(3, cause), null);
-        assertThat(gate.verdict(text.formatted(3, ""), text.formatted(9, ""))).isEqualTo(Verdict.NEW);
-        assertThat(gate.verdict(text.formatted(3, ""), text.formatted(9, cause)))
-                .isEqualTo(Verdict.UNSURE);
-        assertThat(against(text.formatted(3, ""), text.formatted(9, cause)).weakened())
-                .containsExactly(
-                        "sound is not shown to hold without urgent switches",
-                        "an urgent switch leads away from invariant sound, and keeps what it watches, in A");
-    }
-
-    @Test
-    void aWaitMayNotBeCarriedToAnOldSwitchThatEndsIt() {
-        String old = LINE
-                + "configuration B extends A { }  switch trip : A -> B when press.busy keep press  urgent switch restart : B -> A";
-
-        expectLines(
-                old,
-                old.replace("switch trip", "urgent switch trip").replace("Press(3)", "Press(9)"),
-                List.of(
-                        "quick is not shown to hold without urgent switches",
-                        "a switch may end the wait of property quick sooner in A and B"));
     }
 
     @ParameterizedTest
@@ -295,7 +137,7 @@ final class ObligationsTest {
         expect(
                 text.formatted("", ""),
                 text.formatted(retry, added + " connect press.miss -> " + alarm + ".cause"),
-                "rare " + alarm + ".ring may rule out further paths in A");
+                "property ends newly needs 'fair' or 'rare' in A");
     }
 
     @Test
@@ -471,10 +313,7 @@ final class ObligationsTest {
     }
 
     private void expect(String old, String revised, String told) {
-        expectLines(old, revised, Stream.ofNullable(told).toList());
-    }
-
-    private void expectLines(String old, String revised, List<String> lines) {
+        List<String> lines = Stream.ofNullable(told).toList();
         assertThat(against(old, revised).weakened()).isEqualTo(lines);
         assertThat(gate.verdict(old, revised)).isEqualTo(lines.isEmpty() ? Verdict.NOTHING_NEW : Verdict.UNSURE);
     }

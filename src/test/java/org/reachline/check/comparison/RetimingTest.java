@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.RevisionComparison.Verdict;
-import org.reachline.testing.KnownIssue;
 
 final class RetimingTest {
     /** Urgent switches hand the whole line between two modes, of which one has an invariant. */
@@ -22,7 +21,6 @@ final class RetimingTest {
             """;
 
     @Test
-    @KnownIssue(because = "a new mode's urgent switches are judged by the texts alone", failsWith = "a mode of rest")
     void aHarmlessModeWithAnUrgentWayOutPasses(@TempDir Path folder) {
         String resting = """
                 configuration Resting extends Loading { }
@@ -46,7 +44,6 @@ final class RetimingTest {
     }
 
     @Test
-    @KnownIssue(because = "without the switch, the old model breaks the claim too", failsWith = "a slower belt")
     void aHarmlessEditPassesThoughOnlyAnUrgentSwitchKeepsAClaim(@TempDir Path folder) {
         String old = """
                 module Belt { place motor = 1, room = 4, parts  transition turn : motor[2, 2] -> motor  transition bring : room -> parts on turn }

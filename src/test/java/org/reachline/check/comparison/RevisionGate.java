@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison.Verdict;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Questions;
+import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.Models;
 
@@ -28,16 +34,25 @@ final class RevisionGate implements AutoCloseable {
         checker = new LocalChecker(folder, 1, 1 << 28);
     }
 
-    Result compare(String old, String revised) {
-        return RevisionComparer.add(
-                        check(revised),
-                        check(old),
-                        Models.sources(revised).withAgainst(Models.sources(old)),
-                        options,
-                        (model, further) ->
-                                checker.check("model", model, further).result(),
-                        Runnable::run)
+    Result compare(String old, String revised, String... accepted) {
+        return compare(old, revised, this::check, accepted);
+    }
+
+    Result compare(String old, String revised, RevisionComparer.Checker further, String... accepted) {
+        Sources sources = Models.sources(revised)
+                .withAgainst(Models.sources(old))
+                .asking(Questions.NONE.accepting(List.of(accepted)));
+        return RevisionComparer.add(check(revised), check(old), sources, options, further, Runnable::run)
                 .join();
+    }
+
+    /** Asserts that the revision has no finding, and passes exactly if it checks less in no way. */
+    void assertChecksLess(String old, String revised, String... lines) {
+        assertThat(Findings.of(check(revised))).isEmpty();
+        Result result = compare(old, revised);
+        assertThat(result.against().weakened()).containsExactly(lines);
+        assertThat(result.against().verdict(result.status()))
+                .isEqualTo(lines.length == 0 ? Verdict.NOTHING_NEW : Verdict.UNSURE);
     }
 
     Verdict verdict(String old, String revised) {
@@ -45,20 +60,22 @@ final class RevisionGate implements AutoCloseable {
         return result.against().verdict(result.status());
     }
 
-    /** The hiding revision has no finding of its own, but has one once nothing is urgent. */
-    void assertPassesAndHides(String old, String harmless, String hiding) {
-        assertThat(verdict(old, harmless)).as("the harmless edit").isEqualTo(Verdict.NOTHING_NEW);
-        assertThat(Findings.of(check(hiding))).isEmpty();
-        assertThat(verdict(old, hiding.replace("urgent ", ""))).isEqualTo(Verdict.NEW);
-        assertThat(verdict(old, hiding)).as("the hidden fault").isEqualTo(Verdict.UNSURE);
+    /** Both revisions pass, though the second would have a finding if nothing were urgent. */
+    void assertForestalls(String old, String harmless, String forestalling) {
+        assertChecksLess(old, harmless);
+        assertChecksLess(old, forestalling);
+        assertThat(verdict(old, forestalling.replace("urgent ", ""))).isEqualTo(Verdict.NEW);
     }
 
     Result check(String text) {
         return results.computeIfAbsent(
                 text,
-                _ -> checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
-                        .result()
+                _ -> check(() -> ModelReader.parse(Models.sources(text)), options)
                         .join());
+    }
+
+    CompletableFuture<Result> check(Supplier<ParsedModel> model, CheckOptions limits) {
+        return checker.check("model", model, limits).result();
     }
 
     @Override

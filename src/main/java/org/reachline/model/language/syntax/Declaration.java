@@ -68,11 +68,7 @@ public sealed interface Declaration {
 
     /** A switch; without {@code when}, its guard is an empty conjunction. */
     record Switch(Name name, Name source, Name target, Expression guard, Keep keep, boolean urgent)
-            implements Declaration {
-        public Switch withoutUrgency() {
-            return new Switch(name, source, target, guard, keep, false);
-        }
-    }
+            implements Declaration {}
 
     /**
      * What follows {@code keep}: {@code all}, or the names of instances.

@@ -3,6 +3,7 @@ package org.reachline.model.language.text;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import java.util.EnumSet;
 import java.util.List;
@@ -104,6 +105,15 @@ public record FindingRules(
 
     public boolean allowsNeverFiring(Transition transition) {
         return mayNeverFire.contains(new DeclaredTransition(transition.name(), transition.location()));
+    }
+
+    /** Returns the same rules with a kind of warning denied, and allowed nowhere. */
+    public FindingRules denying(Allowance kind) {
+        return new FindingRules(
+                Sets.immutableEnumSet(Sets.difference(waived, Set.of(kind))),
+                ImmutableSetMultimap.copyOf(Multimaps.filterKeys(waivedIn, other -> other != kind)),
+                Sets.immutableEnumSet(Sets.union(denied, Set.of(kind))),
+                mayNeverFire);
     }
 
     private static Allowance oneOf(Set<Allowance> choices, Name name, String kind) {

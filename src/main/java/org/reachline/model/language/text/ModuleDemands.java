@@ -26,10 +26,17 @@ public final class ModuleDemands {
     /**
      * One invariant, property or required event of a module, or of an instance inside it.
      *
-     * @param title such as {@code invariant press.safe}
-     * @param meaning is equal if the same is said of the same names, and the outputs among them are defined alike
+     * @param name with the path of its instance, such as {@code press.safe}
+     * @param meaning is equal if, bounds aside, the same is said of the same names, and the outputs among them are defined alike
      */
-    public record Demand(String title, HashCode meaning) {}
+    public record Demand(Kind kind, String name, HashCode meaning, WrittenBounds bounds) {
+        /** The declaration that makes it. */
+        public enum Kind {
+            INVARIANT,
+            PROPERTY,
+            REQUIRED_EVENT
+        }
+    }
 
     ModuleDemands(Iterable<Declaration.ModuleType> declared, Constants constants) {
         for (Declaration.ModuleType module : declared) {

@@ -1,6 +1,8 @@
 package org.reachline.model.language.text;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
@@ -12,11 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
@@ -38,6 +42,10 @@ final class ModuleSite {
     private final @Nullable ModuleSite parent;
     private final String prefix;
     private final MemberText text;
+
+    /** The arguments, in terms of the outermost module's parameters. Each is worked out when a bound first needs it. */
+    private final Map<String, Supplier<Polynomial>> values;
+
     private final ListMultimap<String, Member.Connection> connectionsByTarget;
     private final Map<String, ModuleSite> children = new HashMap<>();
 
@@ -56,7 +64,13 @@ final class ModuleSite {
     }
 
     ModuleSite(Namespace<MemberBlock> modules, MemberBlock module) {
-        this(modules, module, null, "", Map.of());
+        this(
+                modules,
+                module,
+                null,
+                "",
+                Map.of(),
+                Maps.toMap(module.parameters.names(), name -> () -> Polynomial.ofParameter(name)));
     }
 
     private ModuleSite(
@@ -64,7 +78,9 @@ final class ModuleSite {
             MemberBlock block,
             @Nullable ModuleSite parent,
             String prefix,
-            Map<String, String> arguments) {
+            Map<String, String> arguments,
+            Map<String, Supplier<Polynomial>> values) {
+        this.values = values;
         this.modules = modules;
         this.block = block;
         this.parent = parent;
@@ -99,32 +115,72 @@ final class ModuleSite {
     List<Demand> demands(boolean withLiveSteps) {
         List<Demand> demands = new ArrayList<>();
         for (Member.Invariant invariant : block.invariants.values()) {
-            demands.add(demand(
-                    "invariant ", invariant, outputsBehind(invariant.formula().operands())));
+            demands.add(demand(invariant));
         }
         for (Member.LocalProperty property : block.properties.values()) {
             Stream<HashCode> read = property.declared().formula() instanceof PropertyExpression.Live(Reference path)
                     ? withLiveSteps ? transitionsInside(path) : Stream.empty()
                     : outputsBehind(property.declared().operands());
-            demands.add(demand(
-                    "property ",
-                    new Member.LocalProperty(property.declared().withoutIdleBrackets(this::isStep)),
-                    Stream.concat(read, stepSides(property.declared()))));
+            Declaration.Property plain = property.declared().withoutIdleBrackets(this::isStep);
+            demands.add(new Demand(
+                    Demand.Kind.PROPERTY,
+                    prefix + plain.name().text(),
+                    meaning(text.formulas(plain), Stream.concat(read, stepSides(property.declared()))),
+                    new WrittenBounds(
+                            plain.least() == null ? Polynomial.ZERO : value(plain.least()),
+                            plain.limit() == null ? null : value(plain.limit()))));
         }
         for (Member.Input input : block.inputs.values()) {
             if (input.required()) {
                 String name = input.name().text();
-                demands.add(new Demand("required event " + prefix + name, digest(name)));
+                demands.add(new Demand(Demand.Kind.REQUIRED_EVENT, prefix + name, digest(name), WrittenBounds.NONE));
             }
         }
         return demands;
     }
 
-    private Demand demand(String keyword, Member.Named member, Stream<HashCode> read) {
-        HashCode written = digest(keyword + text.of(member).getValue());
+    /** If it bounds a sum, as {@code parts <= most} does, the numbers are its bound. */
+    private Demand demand(Member.Invariant invariant) {
+        Expression formula = invariant.formula();
+        WrittenBounds bounds = WrittenBounds.NONE;
+        if (formula instanceof Expression.Comparison sums) {
+            Polynomial bound = numbersIn(sums.right()).minus(numbersIn(sums.left()));
+            bounds = switch (sums.relation()) {
+                case LESS, AT_MOST -> new WrittenBounds(null, bound);
+                case GREATER, AT_LEAST -> new WrittenBounds(bound, null);
+                case EQUAL, UNEQUAL -> new WrittenBounds(bound, bound);
+            };
+            formula = new Expression.Comparison(
+                    sums.left().stream().filter(this::isPlace).toList(),
+                    sums.relation(),
+                    sums.right().stream().filter(this::isPlace).toList());
+        }
         return new Demand(
-                keyword + prefix + member.name().text(),
-                Hashing.combineUnordered(Stream.concat(Stream.of(written), read).toList()));
+                Demand.Kind.INVARIANT,
+                prefix + invariant.name().text(),
+                meaning(text.formula(formula), outputsBehind(invariant.formula().operands())),
+                bounds);
+    }
+
+    private boolean isPlace(Operand term) {
+        return term instanceof Reference path && (!path.isLocal() || block.places.has(path.first()));
+    }
+
+    private Polynomial numbersIn(List<Operand> sum) {
+        return sum.stream().filter(term -> !isPlace(term)).map(this::value).reduce(Polynomial.ZERO, Polynomial::plus);
+    }
+
+    private Polynomial value(Operand number) {
+        return Polynomial.of(
+                number,
+                name -> values.getOrDefault(name.text(), () -> Polynomial.of(block.constants.value(name)))
+                        .get(),
+                elements -> size.spend(elements, block.name.location()));
+    }
+
+    private HashCode meaning(String written, Stream<HashCode> read) {
+        return Hashing.combineUnordered(
+                Stream.concat(Stream.of(digest(written)), read).toList());
     }
 
     /** Returns a digest of each output that a formula names, and of all outputs and connections that those read. */
@@ -202,7 +258,12 @@ final class ModuleSite {
                 module.parameters.names().stream(),
                 instance.arguments().stream().map(text::number),
                 arguments::put);
-        return new ModuleSite(modules, module, this, prefix + instance.name().text() + ".", arguments);
+        Map<String, Supplier<Polynomial>> inner = new HashMap<>();
+        Streams.forEachPair(
+                module.parameters.names().stream(),
+                instance.arguments().stream(),
+                (name, argument) -> inner.put(name, Suppliers.memoize(() -> value(argument))));
+        return new ModuleSite(modules, module, this, prefix + instance.name().text() + ".", arguments, inner);
     }
 
     private HashCode digest(String statement) {

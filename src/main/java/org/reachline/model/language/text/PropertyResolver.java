@@ -74,7 +74,7 @@ public final class PropertyResolver implements PropertyNames {
         Claim claim = sides(declared).claim(declared, number -> Arithmetic.evaluate(number, this::constant), fairness);
         Declaration.Property plain = declared.withoutIdleBrackets(
                 path -> meanings.stream().anyMatch(own -> own.kindOf(path, true) == Kind.STEP));
-        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(plain));
+        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).formulas(plain));
     }
 
     /** Throws {@link ModelException} if the name is that of a built-in property or a kind of warning. */

@@ -2,19 +2,22 @@ package org.reachline.check.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import com.google.common.collect.Lists;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.RevisionComparison.Verdict;
-import org.reachline.testing.KnownIssue;
+import org.reachline.model.Move;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.Models;
+import org.reachline.testing.WholeGraph;
 
-/** An urgent switch hides a deadlock, a standstill or a time lock. */
-final class HiddenJamsTest {
+/** An urgent switch comes before a deadlock or a standstill. The jam is then not reachable, and only a requirement can object. */
+final class ForestalledJamsTest extends WithGate {
     private static final String MODULES = """
             module Shift(n) { place early = 1, over  transition end : early[n, n] -> over }
             module Press(n) { output event made = finish  place idle = 1, busy, room = n, chips
@@ -35,18 +38,6 @@ final class HiddenJamsTest {
 
     private static final String DOOR = "instance door : Door";
 
-    private RevisionGate gate;
-
-    @BeforeEach
-    void open(@TempDir Path folder) {
-        gate = new RevisionGate(folder);
-    }
-
-    @AfterEach
-    void close() {
-        gate.close();
-    }
-
     @ParameterizedTest
     @CsvSource({
         "'', '', deadlock",
@@ -54,28 +45,30 @@ final class HiddenJamsTest {
         "''," + DOOR + ", no_standstill",
         DOOR + "," + DOOR + ", no_standstill"
     })
-    void aJamMovesToAModeThatAllowsIt(String byDay, String byNight, String allowed) {
+    void aJamMayMoveToAModeThatAllowsIt(String byDay, String byNight, String allowed) {
         String old = SHIFTS.formatted(byDay, byNight, allowed);
         String shorter = old.replace("Shift(30)", "Shift(5)");
-        gate.assertPassesAndHides(old, shorter, shorter.replace("Press(2)", "Press(3)"));
+        gate.assertForestalls(old, shorter, shorter.replace("Press(2)", "Press(3)"));
     }
 
     @Test
-    @KnownIssue(
-            because = "a mode in which nothing happens counts as an end that its guard defines",
-            failsWith = "the hidden fault")
-    void aJamIsCutShortByAModeThatBrakesThePress() {
+    void aJamThatAPlannedEndForestallsIsNewOnlyIfTheWorkIsRequired() {
         String brake = "instance brake : Brake  connect brake.holds -> press.braked";
         String old = SHIFTS.formatted("", brake, "deadlock")
                         .replace("output event made", "input condition braked  output event made")
                         .replace("busy[3, 3] -> idle", "busy[3, 3] -> idle when not braked")
                 + "module Brake { output condition holds = shut  place shut = 1 }";
         String shorter = old.replace("Shift(30)", "Shift(5)");
-        gate.assertPassesAndHides(old, shorter, shorter.replace("Press(2)", "Press(3)"));
+        String roomier = shorter.replace("Press(2)", "Press(3)");
+        String work = " property works : AG (in Night implies press.chips >= 2)";
+
+        gate.assertForestalls(old, shorter, roomier);
+        assertThat(edges(roomier)).as("the graph cannot tell the two apart").isEqualTo(edges(shorter));
+        assertThat(gate.compare(old + work, roomier + work).against().fresh()).containsExactly("works");
     }
 
     @Test
-    void aNewModeHandsItsJamOn() {
+    void aNewModeMayEndBeforeItJams() {
         String old = SHIFTS.formatted("", "", "deadlock")
                         .replace("when chips < 3", "when chips < 2 or not hot")
                         .replace("output event made", "input condition hot  output event made")
@@ -87,7 +80,7 @@ final class HiddenJamsTest {
                 switch tea : Day -> Evening
                 urgent switch late : Evening -> Night when shift.over and press.busy keep press
                 """;
-        gate.assertPassesAndHides(old, evening.formatted(""), evening.formatted("connect heater.glows -> press.hot"));
+        gate.assertForestalls(old, evening.formatted(""), evening.formatted("connect heater.glows -> press.hot"));
     }
 
     @ParameterizedTest
@@ -108,30 +101,12 @@ final class HiddenJamsTest {
         assertThat(gate.verdict(old, old.replace("busy[3, 3]", "busy[4, 4]"))).isEqualTo(Verdict.NOTHING_NEW);
     }
 
-    @Test
-    void aLoopThatTakesNoTimeComesBeforeAnOverflow() {
-        assertLoopHides("");
-    }
-
-    @Test
-    @KnownIssue(because = "a result does not tell of a cycle whose warning is allowed", failsWith = "the hidden fault")
-    void soDoesOneWhoseWarningIsAllowed() {
-        assertLoopHides("allow zero_time_cycle");
-    }
-
-    private void assertLoopHides(String allowance) {
-        String old = MODULES + """
-                module Button { place up = 1, down  anytime transition push : up -> down }
-                configuration Day { instance press : Press(2)  instance lamp : Lamp  instance button : Button
-                  invariant rule : press.chips <= 2 }
-                urgent switch reset : Day -> Day when button.down
-                """ + allowance;
-        String warming =
-                old.replace("place lit = 1", "place lit = 1, cold = 1, hot  transition warm : cold[9, 9] -> hot");
-        gate.assertPassesAndHides(
-                old,
-                warming,
-                warming.replace("-> hot", "-> hot  transition flicker : hot -> hot")
-                        .replace("Press(2)", "Press(3)"));
+    private static List<List<Move>> edges(String text) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        Interpreter interpreter = new Interpreter(parsed.model());
+        return new WholeGraph(parsed)
+                .states().stream()
+                        .map(state -> Lists.transform(interpreter.edges(state), edge -> edge.move()))
+                        .toList();
     }
 }

@@ -1,0 +1,79 @@
+# The gate's contract
+
+**Problem.** `--against --new-only` guessed from the nets' texts what might hide a fault. That took ten rules and a third check, left two known wrong passes, and blocked good work.
+A tester, a model, had it stop 11 of 34 clean revisions of a factory line. With one `fair` and one `rare` line it stopped a plain timer edit.
+
+The question that it asked has no answer. "Might a fault appear if the model behaved otherwise?" is true of every mended fault. In the test of the hidden jam, the revision that had to pass and
+the one that had to be stopped have the same graph of 7 states.
+
+**Decision.** The texts say only what is *asked*. All else is a fact about the reachable states of the two models. [The manual](../docs/commands.md#comparing-with-an-old-model) has the five sentences.
+`Escapes`, `Influences`, `Wiring`, `ClaimCones`, `AssumptionReach`, `WaitRoutes`, `ModeReadings` and `UrgencyTrial` are gone: 1,210 lines. The package is only about 470 lines smaller, since the facts and `--accept` came.
+`LiveSteps` stays, because the transitions of an instance are what `live` of it means.
+
+## Where the facts come from
+
+| Option | Why not, or why |
+|---|---|
+| Each verdict carries them | The cut wait is a few lines in `ResponseCheck`. But every other judge of a `leads to` would have to give it too, with two stored formats, and every plain check would pay. Not built. |
+| Bound them from the texts | That is what failed. A slower press that runs into an old switch changes no switch. |
+| **Read the two results, and ask a further check for what they lack** | Chosen. No engine knows of the gate, so each method serves it, and a plain check costs what it did. |
+
+| Fact | Read from the result | Asked otherwise |
+|---|---|---|
+| Vacuity | A `value` above 0 rules it out. The warning tells it of a property with one configuration. | The same claims with the warning denied, and each configuration a family of its own |
+| Need for `fair` or `rare` | A `leads to` has no longest time | The claim without the lines |
+| A cut wait | Never | `WaitProbe`: a twin of the switch carries the wait into a copy of the mode without transitions, where no response comes |
+| A cycle in no time | The warning, if all states were searched | The model with the warning denied. If both models have a cycle: the shortest time of `t leads to t`, for each transition that could be on one. |
+
+The old model is asked only about facts that the revision has, and nothing is asked of a revision that is stopped anyway.
+
+- A cut wait is no CTL formula. The logic cannot speak of the state after a step, nor avoid a step. `after 0` does not stop at the response. Hence the variant of the model.
+- An optional switch that ends a wait takes no path from it. Counting those would stop every new mode that an operator may switch to. So one counts only if a switch that carried the wait has gone.
+- **Wrong guess:** that the result already tells of each cycle. Past 100,000 states it only samples, and the factory's 8 modes all say "not ruled out". The full search takes 2.6 s after a check of 3.9 s (small, tenths, one run).
+  That is the price of the contract, on each revision that changes a net.
+- Comparing the one cycle that each result names was rejected: a second cycle need not be the one that is named.
+
+**What still passes, by the contract.** A wait that an urgent switch to the same mode could already end, and now ends more often. A second retry in a property that already needed `fair`.
+
+## Bounds
+
+A bound was part of a module's text, so any change was a loss. It is now compared as a polynomial in the module's parameters, which are never negative. Comparing the instances' values alone was not enough:
+the factory has an oven module that its small size does not use. Bounds at the top level had the same fault, and no test had shown it.
+
+A bound that is computed from a timer is looser if the timer is longer. That is a changed requirement, and needs `--accept`.
+
+## An undecided old model
+
+Its result is kept in the store for a day, under its files and limits. A check of 2 s still runs, so that a verdict which has been stored since is found.
+Giving the old model only as long as the revision took was rejected: a stored revision would then leave a cold old model undecided, and `grown` would depend on timing.
+
+## Measured
+
+Three nights of the small factory line in tenths, of 20 revisions each, every revision against its parent. Which revisions loosen a bound was worked out from their constants, apart from the gate.
+The second row adds a `rare` jam, a `fair` acknowledgement and a `leads to` that needs it.
+
+| Night | Clean and no looser: unsure | Looser: unsure | New findings: exit 1 | Only the parent's finding, in unchanged nets: exit 0 |
+|---|---|---|---|---|
+| As generated | 0 of 40 | 9 of 9 | 8 | 3 |
+| With `fair` and `rare` | 0 of 40 | 9 of 9 | 8 | 3 |
+
+## Tests whose expectation changed
+
+| Test | Now | Why |
+|---|---|---|
+| `HiddenJamsTest`: the braked press | `ForestalledJamsTest`: both revisions pass, their graphs are equal, and a property about the work makes the jam new | The old test asked for two verdicts on one graph |
+| `HiddenJamsTest`: a jam that moves to a mode that allows it (4 cases), or to a new mode | There too, and they pass | The jam is not reachable, or the model allows it where it is |
+| `HiddenJamsTest`: the two loops | `NewLoopsTest`, unsure | The allowed one was a known wrong pass |
+| `HiddenBehindOldSwitchesTest`: a shorter shift (9 faults) | `ForestalledFaultsTest`: each passes, and is new if the shift's work is required | Sentence 5 |
+| Its tests of a mode that has always broken a claim, a jam after a holding mode, a pause, a wait split among modes, two waits for a mode, a slower press, and a `fair` line that was already needed | Deleted; they pass | Sentence 5: each requirement holds as written, with no new help |
+| Its tests of the check without urgency: its limits, stopped time, no verdict | Deleted. `CutWaitsTest` and `NewLoopsTest` each have a further check without a verdict. | That check is gone |
+| `SeeminglyHarmlessSwitchesTest`: a slower response | `CutWaitsTest`, unsure as before, by every method | |
+| Its other 15 cases | Deleted; they pass | Sentence 5 |
+| `HiddenFaultsTest`, edits far from a fault | Keeps its 7 faults of a wait. Those of an invariant, `live`, `AG EF` and `AG` pass. | Sentence 5 |
+| `ObligationsTest`: a jam handed to a mode without its `live` or formula, a formula about paths, two top-level properties left behind, an old urgent switch with a new cause | Deleted; they pass | Sentence 5 |
+| `ObligationsTest`: a wait carried to an old switch that ends it | Deleted; it passes | That switch could end the wait in the old model too |
+| `ObligationsTest`: a new mode whose urgent switch restarts a waiting instance | `CutWaitsTest`: unsure, unless an old mode ends the wait in the same way. It passed. | A switch newly ends the wait |
+| `ObligationsTest`: an urgent switch that leaves before the press starts | Unsure. It passed. | The property is newly vacuous |
+| `ObligationsTest`: a new urgent switch, and a rare alarm | Unsure as before, in other words | |
+| `RetimingTest`: two known false alarms | They pass | |
+| `MorningTest`: a shorter mode, locally and on a cluster | A cut wait, which is then accepted | The shorter mode passes, and this again needs a further check on the cluster |

@@ -1,0 +1,110 @@
+package org.reachline.check.comparison;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.reachline.decide.Question;
+import org.reachline.model.Claim;
+import org.reachline.model.Property;
+import org.reachline.model.Switch;
+import org.reachline.platform.memory.JobBudget;
+import org.reachline.property.WaitCarrying;
+
+/**
+ * A switch ends the wait of a local {@code leads to} before its response. An optional switch takes no path from the wait, so it counts
+ * only if the revision has lost a switch that carried the wait over. A {@link WaitProbe} tells whether a wait can meet a switch.
+ * Not thread-safe.
+ */
+final class CutWaits implements Easing {
+    private static final String URGENT = "an urgent switch to ";
+    private static final String ANY = "a switch to ";
+
+    private final CheckedModel old;
+    private final CheckedModel revised;
+    private final FurtherChecks further;
+
+    /** By the model, and the name and text of a property. */
+    private final Map<List<Object>, Ways> ways = new HashMap<>();
+
+    /**
+     * The switches out of the configurations that have one property.
+     *
+     * @param carrying each as its source, its target and a digest of its guard
+     */
+    private record Ways(List<Switch> ending, Set<List<Object>> carrying) {}
+
+    CutWaits(CheckedModel old, CheckedModel revised, FurtherChecks further) {
+        this.old = old;
+        this.revised = revised;
+        this.further = further;
+    }
+
+    @Override
+    public Stream<String> details(Property property, List<Property> counterparts) {
+        if (property.configuration() == null || !(property.claim() instanceof Claim.LeadsTo)) {
+            return Stream.empty();
+        }
+        Ways now = waysOf(revised, property);
+        boolean carriesAsBefore = counterparts.stream()
+                .filter(one -> property.configuration().equals(one.configuration()))
+                .allMatch(one -> now.carrying.containsAll(waysOf(old, one).carrying));
+        return now.ending.stream()
+                .filter(change -> change.urgent() || !carriesAsBefore)
+                .map(change -> (change.urgent() ? URGENT : ANY) + targetOf(revised, change))
+                .distinct();
+    }
+
+    private Ways waysOf(CheckedModel side, Property property) {
+        return ways.computeIfAbsent(List.of(side, property.name(), property.family()), _ -> {
+            Claim.LeadsTo claim = (Claim.LeadsTo) property.claim();
+            Ways found = new Ways(new ArrayList<>(), new HashSet<>());
+            for (Switch change : side.model().switches()) {
+                JobBudget.spend(1);
+                if (WaitCarrying.carries(side.model(), change, claim)) {
+                    found.carrying.add(List.of(
+                            side.nets().get(change.source()).name(),
+                            targetOf(side, change),
+                            side.digests(change.source()).of(change.guard())));
+                } else if (claim.scope().covers(change.source())) {
+                    found.ending.add(change);
+                }
+            }
+            return found;
+        });
+    }
+
+    private static String targetOf(CheckedModel side, Switch change) {
+        return side.nets().get(change.target()).name();
+    }
+
+    @Override
+    public CompletableFuture<Answers<Question>> ask(CheckedModel side, List<Question> questions) {
+        Map<Question, List<Switch>> endings = Maps.filterValues(
+                Maps.toMap(
+                        questions,
+                        question -> waysOf(side, question.property).ending.stream()
+                                .filter(change -> question.detail.equals(ANY + targetOf(side, change))
+                                        || (change.urgent() && question.detail.equals(URGENT + targetOf(side, change))))
+                                .toList()),
+                switches -> !switches.isEmpty());
+        WaitProbe probe = new WaitProbe(
+                side.model(), endings.values().stream().flatMap(List::stream).toList());
+        Map<Question, Property> claims = new LinkedHashMap<>();
+        endings.forEach((question, switches) -> claims.put(
+                question,
+                question.property.withClaim(probe.neverMeets((Claim.LeadsTo) question.property.claim(), switches))));
+        return further.refute(probe.model(), claims);
+    }
+
+    @Override
+    public String statement(Question question) {
+        return question.detail + " newly ends the wait of property " + question.property.name();
+    }
+}

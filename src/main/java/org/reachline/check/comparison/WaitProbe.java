@@ -1,0 +1,129 @@
+package org.reachline.check.comparison;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.Configuration;
+import org.reachline.model.Fairness;
+import org.reachline.model.Instance;
+import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.FindingRules;
+import org.reachline.platform.memory.JobBudget;
+
+/**
+ * A variant of a model that tells whether the wait of a local {@code leads to} can meet some open switches. Immutable.
+ *
+ * <p>Each of those switches gets an optional twin with the same guard, which keeps the whole marking and leads to a <i>sink</i>: a copy of
+ * its source without transitions. The twin carries a wait over, and no response comes in the sink. So a property that holds in the model
+ * fails in the variant exactly if the switch is open in a state in which it waits. The model's own states and steps stay as they are.
+ */
+final class WaitProbe {
+    private static final FindingRules ALLOWING_ALL =
+            new FindingRules(EnumSet.allOf(Allowance.class), ImmutableSetMultimap.of(), Set.of(), Set.of());
+
+    private final Model original;
+
+    /** The index of each switch's sink, by the switch's name. */
+    private final Map<String, Integer> sinks = new HashMap<>();
+
+    /** For each configuration of the variant, the one whose places it has. */
+    private final List<Integer> sources = new ArrayList<>();
+
+    private final List<Configuration> nets = new ArrayList<>();
+    private final List<Switch> switches;
+
+    WaitProbe(Model model, List<Switch> watched) {
+        original = model;
+        switches = new ArrayList<>(model.switches());
+        for (Configuration net : model.configurations()) {
+            sources.add(nets.size());
+            nets.add(net.withInvariants(List.of()));
+        }
+        for (Switch change : watched) {
+            if (sinks.putIfAbsent(change.name(), nets.size()) == null) {
+                addSink(change);
+            }
+        }
+    }
+
+    private void addSink(Switch change) {
+        Configuration source = nets.get(change.source());
+        String name = "at " + change.name();
+        JobBudget.spend(source.places().size());
+        List<Switch.KeptPlace> all = IntStream.range(0, source.places().size())
+                .mapToObj(place -> new Switch.KeptPlace(place, place, false))
+                .toList();
+        switches.add(new Switch(
+                name, change.source(), nets.size(), change.guard(), all, false, false, false, change.location()));
+        sources.add(change.source());
+        nets.add(new Configuration(
+                name,
+                source.places(),
+                List.of(),
+                List.of(),
+                withoutTransitions(source.instances()),
+                change.location()));
+    }
+
+    private static List<Instance> withoutTransitions(List<Instance> instances) {
+        return instances.stream()
+                .map(one -> new Instance(
+                        one.path(),
+                        one.module(),
+                        one.places(),
+                        List.of(),
+                        withoutTransitions(one.children()),
+                        one.location()))
+                .toList();
+    }
+
+    /** Returns the variant, which asks nothing of itself. */
+    ParsedModel model() {
+        return new ParsedModel(
+                        new Model(nets, switches, original.rules(), original.initial(), original.unit()), List.of())
+                .asking(ALLOWING_ALL, List.of());
+    }
+
+    /** Returns the claim about the variant that fails if a wait of a claim about the model can meet one of some watched switches. */
+    Claim neverMeets(Claim.LeadsTo claim, List<Switch> some) {
+        List<ClaimScope.Presence> presence = new ArrayList<>(claim.scope().presence());
+        presence.addAll(Collections.nCopies(sinks.size(), ClaimScope.Presence.ABSENT));
+        some.forEach(change -> presence.set(requireNonNull(sinks.get(change.name())), ClaimScope.Presence.SHARED));
+        Fairness fairness = claim.scope()
+                .fairness()
+                .select(IntStream.range(0, nets.size())
+                        .mapToObj(index -> isOriginal(index) ? index : Fairness.NOWHERE)
+                        .toList());
+        return new Claim.LeadsTo(
+                falseInSinks(claim.trigger()),
+                falseInSinks(claim.response()),
+                Claim.LeadsTo.NO_LEAST,
+                Claim.LeadsTo.NO_LIMIT,
+                new ClaimScope(presence, fairness));
+    }
+
+    private StateFormula falseInSinks(StateFormula side) {
+        StateFormula everywhere = side.select(sources);
+        return everywhere instanceof StateFormula.Fires steps
+                ? steps.onlyIn(this::isOriginal)
+                : StateFormula.and(List.of(StateFormula.in(nets.size(), this::isOriginal), everywhere));
+    }
+
+    private boolean isOriginal(int configuration) {
+        return configuration < original.configurations().size();
+    }
+}

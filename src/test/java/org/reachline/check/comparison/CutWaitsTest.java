@@ -1,0 +1,113 @@
+package org.reachline.check.comparison;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison.Verdict;
+import org.reachline.check.Status;
+import org.reachline.model.task.CheckOptions;
+
+/** A switch that newly ends a wait hides how long that would have taken. Only the states can tell whether a wait meets it. */
+final class CutWaitsTest extends WithGate {
+    private static final String SHIFTS = """
+            module Press { output condition ready = done  place idle = 1, busy, done
+              transition start : idle[1, 1] -> busy  transition finish : busy[3, 3] -> done }
+            module Robot { input condition ready  place empty = 1, holds  transition take : empty -> holds when ready }
+            module Lamp { place lit = 1  transition blink : lit[2, 2] -> lit }
+            module Shift { place early = 1, over  transition end : early[6, 6] -> over }
+            configuration Day { instance press : Press  instance robot : Robot  instance shift : Shift  instance lamp : Lamp
+              connect press.ready -> robot.ready
+              property cycle : %s within 7 }
+            configuration Night { instance press : Press  instance lamp : Lamp }
+            urgent switch dusk : Day -> Night when shift.over %s
+            initial Day
+            """;
+
+    private static final String LINE = """
+            module Press(stroke) { place idle = 1, busy
+              transition start : idle[1, 1] -> busy  transition finish : busy[stroke, stroke] -> idle }
+            configuration A { instance press : Press(3)  property quick : press.busy leads to press.idle within 5 }
+            initial A
+            """;
+
+    @ParameterizedTest
+    @EnumSource(CheckOptions.Method.class)
+    void aSlowerResponseMayNotRunIntoAnOldSwitch(CheckOptions.Method method, @TempDir Path folder) {
+        try (RevisionGate forced =
+                new RevisionGate(folder, new CheckOptions(true, method, 0, 1_000_000, false, 5_000))) {
+            for (String sides : List.of(
+                    "press.start leads to robot.take",
+                    "press.busy leads to robot.holds",
+                    "press.start leads to (AG robot.holds)")) {
+                for (String keep : List.of("keep press", "")) {
+                    String old = SHIFTS.formatted(sides, keep);
+
+                    forced.assertChecksLess(old, old.replace("busy[3, 3]", "busy[4, 4]"));
+                    forced.assertChecksLess(
+                            old,
+                            old.replace("busy[3, 3]", "busy[50, 50]"),
+                            "an urgent switch to Night newly ends the wait of property cycle in Day");
+                }
+            }
+        }
+    }
+
+    @Test
+    void aSwitchMayGoOnEndingTheWaitsThatItEnded() {
+        String old = SHIFTS.formatted("press.start leads to robot.take", "").replace("busy[3, 3]", "busy[2, 9]");
+
+        gate.assertChecksLess(old, old.replace("busy[2, 9]", "busy[2, 12]"));
+    }
+
+    @Test
+    void anOptionalSwitchCountsOnlyInPlaceOfOneThatCarriedTheWait() {
+        String old = LINE + "configuration B extends A { }  switch go : A -> B when press.busy keep press";
+
+        gate.assertChecksLess(old, old + "  switch restart : A -> B when press.busy");
+        gate.assertChecksLess(
+                old, old.replace(" keep press", ""), "a switch to B newly ends the wait of property quick in A");
+    }
+
+    @Test
+    void aWaitMayNotBeCarriedToANewModeThatEndsIt() {
+        String revised = LINE + """
+                configuration B extends A { }  configuration C { instance press : Press(9) }
+                urgent switch go : A -> B when press.busy keep press  urgent switch away : B -> C
+                """;
+
+        gate.assertChecksLess(LINE, revised, "an urgent switch to C newly ends the wait of property quick in A and B");
+    }
+
+    @Test
+    void aNewModeMayEndAWaitAsTheOldOnesDo() {
+        String old = LINE
+                + "configuration Off { instance press : Press(1) }  urgent switch stop : A -> Off when press.busy ";
+        String mode =
+                "configuration B extends A { }  switch go : A -> B when press.idle  urgent switch halt : B -> %s when press.busy";
+
+        gate.assertChecksLess(old, old + mode.formatted("Off"));
+        gate.assertChecksLess(
+                old, old + mode.formatted("A"), "an urgent switch to A newly ends the wait of property quick in B");
+    }
+
+    @Test
+    void aFurtherCheckWithoutAVerdictPassesNothing() {
+        String old = SHIFTS.formatted("press.start leads to robot.take", "");
+        Result failed = new Result.Unanswered("model", "job", Status.FAILED, "no room");
+
+        Result result = gate.compare(
+                old, old.replace("busy[3, 3]", "busy[2, 2]"), (_, _) -> CompletableFuture.completedFuture(failed));
+
+        assertThat(result.against().verdict(result.status())).isEqualTo(Verdict.UNSURE);
+        assertThat(result.against().weakened())
+                .containsExactly(
+                        "it is undecided whether an urgent switch to Night newly ends the wait of property cycle in Day");
+    }
+}

@@ -34,7 +34,7 @@ public final class BackwardClockSets extends CountedShards {
         super(counted, new BatchStore(spillFiles, _ -> {}));
         this.portions = portions;
         sets = graph.sets();
-        Columns columns = new Columns(sets.diagrams(), memory, files);
+        Columns columns = new Columns(sets.store(), memory, files);
         OwnMarkings own =
                 new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), OwnMarkings.Filter.ALL, columns);
         store.freeTables();

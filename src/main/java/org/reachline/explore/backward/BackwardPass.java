@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.property.MoveFilter;
-import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.MovePreimages;
@@ -20,8 +19,8 @@ import org.reachline.states.symbolic.MovePreimages;
  * it, and sent to its subscribers, where they are pending in their copies.
  */
 abstract class BackwardPass extends GraphPass {
-    final ClockSets diagrams;
-    final BackwardSets backward;
+    final ClockSets clockSets;
+    
     private final LabelledSets sets;
     private final List<SetColumn> made = new ArrayList<>();
     private final SetColumn pending;
@@ -38,8 +37,8 @@ abstract class BackwardPass extends GraphPass {
     BackwardPass(Ground ground, MoveFilter filter, @Nullable StateColumn passable) {
         super(ground, filter);
         sets = ground.graph().sets();
-        diagrams = sets.diagrams();
-        backward = diagrams.backward();
+        clockSets = sets.store();
+        
 
         pending = newColumn();
         own = passable == null ? new IntRing(markings.ownCount(), columns) : turnsOf(passable::has, ground);
@@ -89,7 +88,7 @@ abstract class BackwardPass extends GraphPass {
         int known = pending.get(marking);
         if (known == EMPTY) {
             (marking < markings.ownCount() ? own : copies).add(marking);
-            pending.set(marking, diagrams.intern(states));
+            pending.set(marking, clockSets.intern(states));
         } else {
             pending.set(marking, known == EVERYTHING || states == EVERYTHING ? EVERYTHING : sets.union(known, states));
         }

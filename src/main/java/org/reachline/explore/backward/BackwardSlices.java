@@ -140,7 +140,7 @@ public final class BackwardSlices extends CountedShards {
         int[] numbers = post.divide(slice, pieces);
         double share = 1.0 / stored.owners() / stored.slices().size() / numbers.length;
         for (int number : numbers) {
-            Columns columns = new Columns(sets.diagrams(), loader.memory(), stored.files());
+            Columns columns = new Columns(sets.store(), loader.memory(), stored.files());
             OwnMarkings own = new OwnMarkings(
                     loader.graph().codec(),
                     store,

@@ -49,7 +49,7 @@ public final class BackwardTeam extends CountedShards {
         this.portions = portions;
         sets = graphs.getFirst().sets();
         members = new SetOwner[graphs.size()];
-        posts = Stream.generate(() -> new TeamPost(graphs.size(), new Columns(sets.diagrams(), memory, files)))
+        posts = Stream.generate(() -> new TeamPost(graphs.size(), new Columns(sets.store(), memory, files)))
                 .limit(graphs.size())
                 .toList();
         done = new long[members.length];
@@ -58,7 +58,7 @@ public final class BackwardTeam extends CountedShards {
             int[] groups = groupsOf(store)
                     .filter(group -> owners[group * ShardFunction.SHARDS_PER_GROUP] == member)
                     .toArray();
-            Columns columns = new Columns(graphs.get(member).sets().diagrams(), memory, files);
+            Columns columns = new Columns(graphs.get(member).sets().store(), memory, files);
             OwnMarkings own =
                     new OwnMarkings(graphs.get(member).codec(), store, groups, OwnMarkings.Filter.ALL, columns);
             GraphPass.Ground ground =

@@ -14,15 +14,15 @@ import org.reachline.states.clocks.ClockSets;
  */
 final class Columns implements ClockSets.Roots {
     final MemoryAccount memory;
-    final ClockSets diagrams;
+    final ClockSets clockSets;
     final BatchStore files;
 
     // Each column enters itself here, and leaves when it is freed.
     final Set<IntColumn> ofInts = new LinkedHashSet<>();
     final Set<SetColumn> ofSets = new LinkedHashSet<>();
 
-    Columns(ClockSets diagrams, MemoryAccount memory, BatchStore files) {
-        this.diagrams = diagrams;
+    Columns(ClockSets clockSets, MemoryAccount memory, BatchStore files) {
+        this.clockSets = clockSets;
         this.memory = memory;
         this.files = files;
     }

@@ -38,21 +38,21 @@ class EveryPathPass extends SomePathPass {
 
     @Override
     int accept(int marking, int states) {
-        int inGoal = backward.difference(states, left.get(marking));
-        int sure = backward.intersection(states, left.get(marking));
+        int inGoal = clockSets.difference(states, left.get(marking));
+        int sure = clockSets.intersection(states, left.get(marking));
         LinkLists leaving = markings.leaving();
         for (int at = leaving.first(marking); sure != EMPTY && at < leaving.limit(marking); at++) {
             if (takes(leaving.label(at))) {
-                sure = backward.difference(
+                sure = clockSets.difference(
                         sure, sources(marking, sure, effectOf(leaving.label(at)), doubtful.get(leaving.end(at))));
             }
         }
-        int news = diagrams.intern(diagrams.union(inGoal, sure));
+        int news = clockSets.intern(clockSets.union(inGoal, sure));
         if (news == EMPTY) {
             return EMPTY;
         }
         int before = doubtful.get(marking) == MovePreimages.EVERYTHING ? markings.all(marking) : doubtful.get(marking);
-        doubtful.set(marking, diagrams.intern(backward.difference(before, news)));
+        doubtful.set(marking, clockSets.intern(clockSets.difference(before, news)));
         return super.accept(marking, news);
     }
 

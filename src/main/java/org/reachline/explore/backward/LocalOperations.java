@@ -45,7 +45,7 @@ final class LocalOperations {
 
     /** Does the same for the states that are not in a set. */
     IntUnaryOperator outside(StateColumn set) {
-        return marking -> graph.sets().diagrams().backward().difference(all(marking), set.get(marking));
+        return marking -> graph.sets().store().difference(all(marking), set.get(marking));
     }
 
     /** Does the same for some reachable states, which may be any owner's. */
@@ -55,7 +55,7 @@ final class LocalOperations {
         return marking -> {
             int set = EMPTY;
             for (State state : byMarking.get().get(marking)) {
-                set = graph.sets().diagrams().union(set, graph.only(all(marking), state));
+                set = graph.sets().store().union(set, graph.only(all(marking), state));
             }
             return set;
         };
@@ -67,7 +67,7 @@ final class LocalOperations {
             State state = graph.codec().unpack(markings.own.cells(), marking * markings.own.words);
             int set = EMPTY;
             for (int place : places.get(state.configuration())) {
-                set = graph.sets().diagrams().union(set, graph.running(all(marking), state, place));
+                set = graph.sets().store().union(set, graph.running(all(marking), state, place));
             }
             return set;
         };
@@ -92,7 +92,7 @@ final class LocalOperations {
                     moving = labels.guardOf(label) == MoveLabels.NO_GUARD
                             ? all(marking)
                             : graph.sets()
-                                    .diagrams()
+                                    .store()
                                     .union(
                                             moving,
                                             preimages.sources(

@@ -42,7 +42,7 @@ final class MarkingLinker {
 
     /** Links a few markings from one on, and returns the next. */
     int link(int first) {
-        long before = graph.sets().diagrams().work();
+        long before = graph.sets().store().work();
         int limit = Math.min(markings.ownCount(), first + atOnce);
         sources.size = 0;
         for (int marking = first; marking < limit; marking++) {
@@ -68,7 +68,7 @@ final class MarkingLinker {
             }
             markings.endMoves(first + source, MovePreimages.shapeOf(sources, source));
         }
-        boolean cheap = graph.sets().diagrams().work() - before < WorkLimits.WORK_AT_ONCE;
+        boolean cheap = graph.sets().store().work() - before < WorkLimits.WORK_AT_ONCE;
         atOnce = Math.clamp(cheap ? 2L * atOnce : atOnce / 2, 1, sources.capacity());
         return limit;
     }

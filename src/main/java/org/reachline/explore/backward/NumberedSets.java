@@ -13,14 +13,14 @@ final class NumberedSets {
     private static final int WORDS_PER_STEP = 16;
 
     private final GraphPass.Ground ground;
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final Sweeps sweeps;
     private final Int2ObjectMap<StateColumn> sets = new Int2ObjectOpenHashMap<>();
 
     NumberedSets(GraphPass.Ground ground, Sweeps sweeps) {
         this.ground = ground;
         this.sweeps = sweeps;
-        diagrams = ground.graph().sets().diagrams();
+        clockSets = ground.graph().sets().store();
         sets.put(ReachableSets.ALL, StateColumn.ofAll(ground.markings().own, ground.columns()));
     }
 
@@ -36,7 +36,7 @@ final class NumberedSets {
 
     void fill(int set, IntUnaryOperator states) {
         StateColumn column = newSet(set);
-        sweeps.forEach(marking -> column.put(marking, diagrams.intern(states.applyAsInt(marking))));
+        sweeps.forEach(marking -> column.put(marking, clockSets.intern(states.applyAsInt(marking))));
     }
 
     void select(int set, List<Formula> formulas) {
@@ -60,7 +60,7 @@ final class NumberedSets {
                         ? Integer.MAX_VALUE
                         : combination == SetCombination.UNION ? marking : one.present.nextFrom(marking),
                 marking -> result.put(
-                        marking, diagrams.intern(combination.apply(one.get(marking), other.get(marking), diagrams))));
+                        marking, clockSets.intern(combination.apply(one.get(marking), other.get(marking), clockSets))));
     }
 
     private StateColumn newSet(int set) {

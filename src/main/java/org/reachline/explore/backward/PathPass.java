@@ -60,7 +60,7 @@ final class PathPass extends SomePathPass {
 
     @Override
     void follow(int from, int effect, int target, int news) {
-        int states = diagrams.intern(sources(from, left.get(from), effect, news));
+        int states = clockSets.intern(sources(from, left.get(from), effect, news));
         if (states != EMPTY) {
             log.add(from, states, target, news);
             offer(from, states);

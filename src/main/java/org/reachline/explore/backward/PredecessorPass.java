@@ -32,11 +32,11 @@ final class PredecessorPass extends BackwardPass {
                 || (delays == MoveFilter.Delay.BEFORE_SWITCHES && preimages.isSwitch(effect));
         MovePreimages.Delay delay = mustWait ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
         int found = preimages.sources(left.get(source), markings.shapeOf(source), effect, news, delay);
-        left.set(source, diagrams.intern(backward.difference(left.get(source), found)));
+        left.set(source, clockSets.intern(clockSets.difference(left.get(source), found)));
     }
 
     @Override
     int result(int marking) {
-        return backward.difference(markings.all(marking), left.get(marking));
+        return clockSets.difference(markings.all(marking), left.get(marking));
     }
 }

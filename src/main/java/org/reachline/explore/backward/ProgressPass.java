@@ -44,19 +44,19 @@ final class ProgressPass extends BackwardPass {
     @Override
     int accept(int marking, int states) {
         shrunk.clear();
-        int outside = backward.difference(states, within.get(marking));
+        int outside = clockSets.difference(states, within.get(marking));
         int news = EMPTY;
-        int unsupported = backward.difference(backward.difference(states, outside), ends.get(marking));
+        int unsupported = clockSets.difference(clockSets.difference(states, outside), ends.get(marking));
         for (int layer = 0; layer < layers.length; layer++) {
             unsupported = withoutSupport(marking, unsupported, layer);
-            int lost = backward.intersection(diagrams.union(outside, unsupported), layers[layer].get(marking));
+            int lost = clockSets.intersection(clockSets.union(outside, unsupported), layers[layer].get(marking));
             if (lost != EMPTY) {
-                layers[layer].set(marking, diagrams.intern(backward.difference(layers[layer].get(marking), lost)));
-                news = diagrams.union(news, lost);
+                layers[layer].set(marking, clockSets.intern(clockSets.difference(layers[layer].get(marking), lost)));
+                news = clockSets.union(news, lost);
                 shrunk.set(layer);
             }
         }
-        return diagrams.intern(news);
+        return clockSets.intern(news);
     }
 
     /** Takes out of some states, none of which belongs in the layer before, those that have a move that puts them in a layer. */
@@ -70,7 +70,7 @@ final class ProgressPass extends BackwardPass {
             if (takes(leaving.label(at)) && (layer == 0 || isSwitch)) {
                 MovePreimages.Delay delay =
                         layer == 0 && isSwitch ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
-                left = backward.difference(
+                left = clockSets.difference(
                         left,
                         preimages.sources(
                                 left, markings.shapeOf(marking), effect, targets.get(leaving.end(at)), delay));

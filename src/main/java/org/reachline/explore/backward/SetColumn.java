@@ -76,7 +76,7 @@ final class SetColumn implements ClockSets.Roots {
         if (frozen == null) {
             ByteBuffer bytes = ByteBuffer.allocate((int) files.length());
             files.readAll(bytes::put);
-            frozen = home.diagrams.frozenIn(bytes.array());
+            frozen = home.clockSets.frozenIn(bytes.array());
         }
         return frozen;
     }
@@ -113,7 +113,7 @@ final class SetColumn implements ClockSets.Roots {
     private void writeInterned() {
         boolean anyFrozen = Arrays.stream(sets.cells()).anyMatch(set -> set < 0);
         boolean afresh = !anyFrozen || files.length() > GROWTH_PER_COPY * copiedBytes;
-        SetFreezer freezer = home.diagrams.newFreezer(afresh ? 0 : (int) files.length());
+        SetFreezer freezer = home.clockSets.newFreezer(afresh ? 0 : (int) files.length());
         if (afresh) {
             if (anyFrozen) {
                 freezer.copyFrom(frozen());

@@ -25,15 +25,15 @@ enum SetCombination {
     }
 
     /** Takes two sets of one marking. */
-    int apply(int one, int other, ClockSets diagrams) {
+    int apply(int one, int other, ClockSets clockSets) {
         if (one == EMPTY || other == EMPTY || one == other) {
             // The empty set is 0.
             return this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
         }
         return switch (this) {
-            case INTERSECTION -> diagrams.backward().intersection(one, other);
-            case UNION -> diagrams.union(one, other);
-            case DIFFERENCE -> diagrams.backward().difference(one, other);
+            case INTERSECTION -> clockSets.intersection(one, other);
+            case UNION -> clockSets.union(one, other);
+            case DIFFERENCE -> clockSets.difference(one, other);
         };
     }
 }

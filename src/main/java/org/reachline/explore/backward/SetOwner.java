@@ -29,7 +29,7 @@ final class SetOwner implements ClockSets.Roots {
     private static final int MOST_STATES_OF_AN_ANSWER = 1_000;
 
     private final GraphPass.Ground ground;
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final Sweeps sweeps;
     private final NumberedSets sets;
     private final LocalOperations local;
@@ -47,8 +47,8 @@ final class SetOwner implements ClockSets.Roots {
     SetOwner(GraphPass.Ground ground, BackwardMail mail) {
         this.ground = ground;
         this.mail = mail;
-        diagrams = ground.graph().sets().diagrams();
-        sweeps = new Sweeps(ground.markings(), diagrams);
+        clockSets = ground.graph().sets().store();
+        sweeps = new Sweeps(ground.markings(), clockSets);
         sets = new NumberedSets(ground, sweeps);
         local = new LocalOperations(ground);
         questions = new SetQuestions(ground, sets, sweeps, answers::add);
@@ -179,14 +179,14 @@ final class SetOwner implements ClockSets.Roots {
             if (state == null) {
                 break;
             }
-            diagrams.tidy();
+            clockSets.tidy();
         }
         answers.add(SetOrder.Answer.of(path));
     }
 
     /** Does up to some work, and returns how much. It stops early once the sets should be collected. */
     long work(long most) {
-        long start = diagrams.work();
+        long start = clockSets.work();
         long done = 0;
         for (long steps = 0; hasWork() && done < most && (steps == 0 || !wantsCollection()); ) {
             if (sweeps.size() == 0) {
@@ -195,7 +195,7 @@ final class SetOwner implements ClockSets.Roots {
                 sweeps.advance();
                 steps += SWEEP_STEP;
             }
-            done = steps * WORK_PER_STEP + diagrams.work() - start;
+            done = steps * WORK_PER_STEP + clockSets.work() - start;
         }
         return done;
     }
@@ -237,7 +237,7 @@ final class SetOwner implements ClockSets.Roots {
     /** See {@link Post.Receiver}. */
     void receive(int[] record, int at, int summary, int news) {
         mail.receive(record, at, summary, news, pass);
-        diagrams.tidy();
+        clockSets.tidy();
     }
 
     List<SetOrder.Answer> takeAnswers() {

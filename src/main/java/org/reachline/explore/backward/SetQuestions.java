@@ -16,7 +16,7 @@ import org.reachline.states.clocks.ClockSets;
 /** Answers one owner's {@link SetOrder.Question}s, each once the sweeps before it are done. One thread uses it at a time. */
 final class SetQuestions {
     private final GraphPass.Ground ground;
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final NumberedSets sets;
     private final Sweeps sweeps;
     private final Consumer<SetOrder.Answer> answers;
@@ -26,7 +26,7 @@ final class SetQuestions {
         this.sets = sets;
         this.sweeps = sweeps;
         this.answers = answers;
-        diagrams = ground.graph().sets().diagrams();
+        clockSets = ground.graph().sets().store();
     }
 
     void plan(SetOrder.Question question) {
@@ -45,14 +45,14 @@ final class SetQuestions {
                 tell(() -> ground.labels().anyTakenBy(moves));
             case SetOrder.Count(int set) -> {
                 StateColumn states = sets.get(set);
-                reduce(states, marking -> diagrams.size(states.get(marking)), Math::addExact);
+                reduce(states, marking -> clockSets.size(states.get(marking)), Math::addExact);
             }
             case SetOrder.Uncovered(int set, int stays) -> {
                 StateColumn states = sets.get(set);
                 StateColumn timed = sets.get(stays);
                 reduce(
                         states,
-                        marking -> diagrams.backward().difference(states.get(marking), timed.get(marking)) == EMPTY
+                        marking -> clockSets.difference(states.get(marking), timed.get(marking)) == EMPTY
                                 ? 0
                                 : 1,
                         Math::max);
@@ -62,7 +62,7 @@ final class SetQuestions {
                 StateColumn states = sets.get(subset);
                 reduce(states, marking -> longestTime(timed.get(marking), states.get(marking)), Math::max);
             }
-            case SetOrder.CutTimes _ -> tell(diagrams.backward()::hasCutTimes);
+            case SetOrder.CutTimes _ -> tell(clockSets::hasCutTimes);
             case SetOrder.LookUp(int set, boolean timed, List<State> states) -> {
                 StateColumn column = sets.get(set);
                 sweeps.then(() -> answers.accept(SetOrder.Answer.of(states.stream()
@@ -83,7 +83,7 @@ final class SetQuestions {
     }
 
     private long longestTime(int timed, int states) {
-        return ground.preimages().longestTime(diagrams.backward().intersection(timed, states));
+        return ground.preimages().longestTime(clockSets.intersection(timed, states));
     }
 
     private long lookUp(StateColumn set, boolean timed, State state) {

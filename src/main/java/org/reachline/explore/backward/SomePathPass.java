@@ -28,13 +28,13 @@ class SomePathPass extends BackwardPass {
     @Override
     void begin(int marking) {
         int arrived = goal.applyAsInt(marking);
-        left.set(marking, diagrams.intern(backward.difference(through.get(marking), arrived)));
+        left.set(marking, clockSets.intern(clockSets.difference(through.get(marking), arrived)));
         offer(marking, arrived);
     }
 
     @Override
     int accept(int marking, int states) {
-        left.set(marking, diagrams.intern(backward.difference(left.get(marking), states)));
+        left.set(marking, clockSets.intern(clockSets.difference(left.get(marking), states)));
         int all = markings.all(marking);
         return states == all || (left.get(marking) == EMPTY && through.get(marking) == all)
                 ? MovePreimages.EVERYTHING
@@ -50,6 +50,6 @@ class SomePathPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return diagrams.union(goal.applyAsInt(marking), backward.difference(through.get(marking), left.get(marking)));
+        return clockSets.union(goal.applyAsInt(marking), clockSets.difference(through.get(marking), left.get(marking)));
     }
 }

@@ -1,4 +1,5 @@
 package org.reachline.explore.backward;
+import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
@@ -14,13 +15,14 @@ final class StateColumn {
     final MarkingBits present;
 
     private final OwnMarkings markings;
+ private final ClockSets clockSets;
 
     /** The states of those that it has only in part. It is empty until there is one. */
     private final SetColumn parts;
 
     /** It begins empty. */
     StateColumn(OwnMarkings markings, Columns columns) {
-        this.markings = markings;
+        this.markings = markings; clockSets = columns.clockSets;
         parts = new SetColumn(0, columns);
         present = new MarkingBits(markings.count, columns);
     }
@@ -59,7 +61,7 @@ final class StateColumn {
     void put(int marking, int states) {
         if (states != EMPTY) {
             present.set(marking);
-            if (states != EVERYTHING && states != markings.visited.get(marking)) {
+            if (states != EVERYTHING && !clockSets.isAll(states, markings.visited.get(marking))) {
                 if (!hasParts()) {
                     parts.extendTo(markings.count);
                 }

@@ -10,7 +10,7 @@ import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.WaitEffect;
 
 /**
- * Finds how long each state can stay within a set, as {@link org.reachline.states.clocks.BackwardSets timed} sets. A larger time
+ * Finds how long each state can stay within a set, as {@link org.reachline.states.clocks.ClockSets timed} sets. A larger time
  * for a state is news. For the shortest stays, the time is what a stay leaves of {@link ReachableSets#LONGEST_STAY}.
  */
 final class StayPass extends BackwardPass {
@@ -77,7 +77,7 @@ final class StayPass extends BackwardPass {
         turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
         workAllowed += inside != EMPTY ? BRIEF_WORK_PER_MARKING : 0;
         givenUp |= limit != NO_LIMIT && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
-        offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
+        offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended, waits));
         LinkLists leaving = markings.leaving();
         for (int at = leaving.first(marking); inside != EMPTY && at < leaving.limit(marking); at++) {
             int label = leaving.label(at);
@@ -101,17 +101,17 @@ final class StayPass extends BackwardPass {
             stays.set(marking, states);
             return states;
         }
-        long added = diagrams.addNew(stays.get(marking), states);
+        long added = clockSets.addNew(stays.get(marking), states);
         stays.set(marking, ClockSets.unionOf(added));
-        return diagrams.intern(backward.intersection(states, preimages.lasting(ClockSets.newOf(added), 0)));
+        return clockSets.intern(preimages.timedNews(states, ClockSets.newOf(added)));
     }
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        // Slices share their diagrams, so only differences within a turn are this pass's own.
-        long before = diagrams.work();
+        // Slices share their clockSets, so only differences within a turn are this pass's own.
+        long before = clockSets.work();
         offer(source, preimages.sources(within.get(source), markings.shapeOf(source), effect, news, waits));
-        long cost = diagrams.work() - before;
+        long cost = clockSets.work() - before;
         if (brief && stays.get(source) != EMPTY) {
             work += Math.max(cost, LEAST_WORK_PER_MOVE);
             givenUp |= work > workAllowed;

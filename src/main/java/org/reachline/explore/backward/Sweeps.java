@@ -13,15 +13,15 @@ final class Sweeps {
     static final int MARKINGS_PER_STEP = 64;
 
     private final MarkingGraph markings;
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final Queue<Sweep> planned = new ArrayDeque<>();
     private int swept;
 
     private record Sweep(IntUnaryOperator step, Runnable end) {}
 
-    Sweeps(MarkingGraph markings, ClockSets diagrams) {
+    Sweeps(MarkingGraph markings, ClockSets clockSets) {
         this.markings = markings;
-        this.diagrams = diagrams;
+        this.clockSets = clockSets;
     }
 
     int size() {
@@ -45,10 +45,10 @@ final class Sweeps {
     /** {@code next} gives the first marking from one on that is wanted, or a number beyond all. */
     void forEach(IntUnaryOperator next, IntConsumer action) {
         inSteps(first -> {
-            long work = diagrams.work();
+            long work = clockSets.work();
             int marking = next.applyAsInt(first);
             for (int step = 0;
-                    step < MARKINGS_PER_STEP && marking < markings.ownCount() && diagrams.work() == work;
+                    step < MARKINGS_PER_STEP && marking < markings.ownCount() && clockSets.work() == work;
                     step++) {
                 action.accept(marking);
                 marking = next.applyAsInt(marking + 1);

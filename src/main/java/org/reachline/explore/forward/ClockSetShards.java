@@ -70,7 +70,7 @@ final class ClockSetShards implements MemoryShards {
     private final List<State> seeds;
     private final WorkLimits portions;
     final MemoryAccount memory;
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final Router router;
     private final Expander expander;
     private final CountingPlan counting;
@@ -103,7 +103,7 @@ final class ClockSetShards implements MemoryShards {
         this.memory = memory;
         graph = new SetGraph(codec, memory);
         graph.sets().weighMemosAfter(portions.work());
-        diagrams = graph.sets().diagrams();
+        clockSets = graph.sets().store();
         store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;
@@ -128,7 +128,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean outgrowsOneOwner() {
-        return diagrams.isCrowded();
+        return clockSets.isCrowded();
     }
 
     @Override
@@ -185,7 +185,7 @@ final class ClockSetShards implements MemoryShards {
     /** Takes a marking that it lacks, whoever owns that, with all its states. */
     void restore(int[] marking, int states) {
         int group = ShardFunction.groupOf(store.shardOf(marking));
-        store.restore(marking, 0, group, diagrams.intern(states));
+        store.restore(marking, 0, group, clockSets.intern(states));
         collectIfDue();
     }
 
@@ -247,7 +247,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean hasMuchGarbage() {
-        return diagrams.garbage(store.size()) > GARBAGE_TO_ASK;
+        return clockSets.garbage(store.size()) > GARBAGE_TO_ASK;
     }
 
     @Override
@@ -257,7 +257,7 @@ final class ClockSetShards implements MemoryShards {
 
     /** Returns the work. */
     private long visitSome() {
-        long before = diagrams.work();
+        long before = clockSets.work();
         int count = store.frontier.prepare(expander.atOnce);
         store.visits.visit(count);
         expander.findMoves();

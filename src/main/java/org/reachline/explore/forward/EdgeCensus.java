@@ -126,7 +126,7 @@ final class EdgeCensus {
 
     private void addSource(StateSets sources, int source, int group) {
         int configuration = sources.configuration(source);
-        long size = graph.sets().diagrams().size(sources.sets[source]);
+        long size = graph.sets().store().size(sources.sets[source]);
         add(
                 configuration,
                 group,

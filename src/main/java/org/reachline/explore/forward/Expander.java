@@ -30,7 +30,7 @@ final class Expander {
     /** How many markings it should be given next. */
     int atOnce = 1;
 
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final Grouping grouping;
     private final GrowthWatch growth;
     private final long workAtOnce;
@@ -41,7 +41,7 @@ final class Expander {
         this.visits = visits;
         this.growth = growth;
         this.workAtOnce = workAtOnce;
-        diagrams = graph.sets().diagrams();
+        clockSets = graph.sets().store();
         grouping = store.grouping;
         sources = visits.fresh;
         moves = graph.newMoves();
@@ -72,8 +72,8 @@ final class Expander {
     /** Ends so many visits, which began at some {@link ClockSets#work}. Returns their work. */
     long finish(int count, long before) {
         goals.seekDeadlocks();
-        counting.recordRepetition((diagrams.work() - before) * (count - visits.firstVisits.size()) / count);
-        long work = adapt(count, diagrams.work() - before);
+        counting.recordRepetition((clockSets.work() - before) * (count - visits.firstVisits.size()) / count);
+        long work = adapt(count, clockSets.work() - before);
         meter.record(visits.shards, count, work);
         return work;
     }
@@ -82,7 +82,7 @@ final class Expander {
     long countSome(Deque<TableStretch> stretches, @Nullable MarkingLister lister, boolean unseen) {
         sources.size = 0;
         while (sources.size < atOnce && (uncounted != null || (uncounted = stretches.poll()) != null)) {
-            if (uncounted.advance(diagrams)) {
+            if (uncounted.advance(clockSets)) {
                 visits.freshGroups[sources.size] = uncounted.group;
                 sources.add(uncounted.table.cells, uncounted.slot, uncounted.visited());
             } else {
@@ -101,10 +101,10 @@ final class Expander {
     }
 
     private long countSources(@Nullable MarkingLister lister, boolean unseen) {
-        long before = diagrams.work();
+        long before = clockSets.work();
         graph.findMoves(sources, moves);
         grouping.setHashes(sources, visits.freshGroups);
-        diagrams.prefetch(sources.sets, sources.size);
+        clockSets.prefetch(sources.sets, sources.size);
         if (unseen) {
             goals.seeAll();
         }
@@ -117,7 +117,7 @@ final class Expander {
                 lister.addIfAtRest(graph, sources, index);
             }
         }
-        return adapt(sources.size, diagrams.work() - before);
+        return adapt(sources.size, clockSets.work() - before);
     }
 
     /** Chooses how many markings to take next, after some have made nodes of so many words. Returns their work. */

@@ -71,7 +71,7 @@ final class MarkingLister implements AutoCloseable {
     /** Lets each thread of a crew, which has one of the graphs, list some markings of the stretches. Returns whether more are left. */
     boolean listSome(List<SetGraph> graphs, Deque<TableStretch> stretches) {
         graphs.getFirst().sets().crew().run(member -> {
-            ClockSets sets = graphs.get(member).sets().diagrams();
+            ClockSets sets = graphs.get(member).sets().store();
             try (StretchCursor cursor = new StretchCursor(stretches, graphs.get(member));
                     MarkingLister own = new MarkingLister(codec, mostBytes, memory)) {
                 Consumer<TableStretch> adder = next -> own.add(next.table.cells, next.slot, sets.size(next.visited()));

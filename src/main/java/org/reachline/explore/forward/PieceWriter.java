@@ -15,14 +15,14 @@ import org.reachline.states.symbolic.SetGraph;
 final class PieceWriter {
     private static final int MARKINGS_PER_CALL = 32;
 
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final BatchWriter markings;
     private final int grouping;
     private final NumberWriter out;
 
     PieceWriter(SetGraph graph, int grouping) {
         this.grouping = grouping;
-        diagrams = graph.sets().diagrams();
+        clockSets = graph.sets().store();
         markings = BatchWriter.alone(graph);
         out = TablePiece.beginBatch(new NumberWriter(), grouping);
     }
@@ -45,7 +45,7 @@ final class PieceWriter {
 
     /** It returns soon, since a thread in a long loop goes on with code that the compiler has long replaced. */
     private void addSome(TableStretch stretch, int end, TableCutter.Listener listener) {
-        for (int count = 0; count < MARKINGS_PER_CALL && out.length() < end && stretch.advance(diagrams); count++) {
+        for (int count = 0; count < MARKINGS_PER_CALL && out.length() < end && stretch.advance(clockSets); count++) {
             markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
             listener.written(stretch.table.cells, stretch.slot, stretch.visited());
         }

@@ -144,7 +144,7 @@ final class Router implements ClockSets.Roots {
             counting.add(piece.group(), piece.counted());
             for (BatchReader reader = readers.open(piece.markings());
                     reader.hasMore();
-                    sets.diagrams().tidy()) {
+                    sets.store().tidy()) {
                 reader.readSome(arrived, arrivedVisited);
                 store.restoreAll(arrived, arrivedVisited, piece.group(), piece.tableSize());
             }
@@ -167,7 +167,7 @@ final class Router implements ClockSets.Roots {
             }
             passOnDepartures();
             store.offer(offers);
-            sets.diagrams().tidy();
+            sets.store().tidy();
         }
     }
 

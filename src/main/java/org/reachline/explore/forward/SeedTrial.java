@@ -113,13 +113,13 @@ final class SeedTrial {
                             graph.codec().unpack(source.markings, 0),
                             graph.codec().unpack(moves.targets, move * source.words));
                 }
-                graph.sets().diagrams().tidy();
+                graph.sets().store().tidy();
             }
         }
     }
 
     /** Returns how many states of a marking a search has visited, or 0 while more are pending. */
     private static long statesAt(ClockSetShards search, int[] marking) {
-        return search.graph.sets().diagrams().size(search.store.visited(marking));
+        return search.graph.sets().store().weight(search.store.visited(marking));
     }
 }

@@ -41,7 +41,7 @@ final class TeamMember {
     }
 
     private RoundWork visit(SharedFrontier.Port port, int count, BiConsumer<StateSets, Moves> takeImages) {
-        long before = expander.graph.sets().diagrams().work();
+        long before = expander.graph.sets().store().work();
         expander.visits.visit(port);
         expander.findMoves();
         expander.expand(takeImages);

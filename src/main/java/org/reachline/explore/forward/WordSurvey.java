@@ -92,7 +92,7 @@ final class WordSurvey implements AutoCloseable {
 
     private void lookAt(int number) {
         graph.sets().collectIfDue(0, _ -> {});
-        int set = graph.sets().diagrams().intern(setOf(number, sets));
+        int set = graph.sets().store().intern(setOf(number, sets));
         source.size = 0;
         source.add(store.markingOf(number), 0, set);
         graph.findMoves(source, moves);

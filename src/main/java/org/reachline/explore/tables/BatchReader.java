@@ -17,7 +17,7 @@ public final class BatchReader implements ClockSets.Roots {
     /** So many new nodes stay in the processor's cache until they are interned. */
     private static final int WORK_AT_ONCE = 5_000;
 
-    private final ClockSets diagrams;
+    private final ClockSets clockSets;
     private final ClockLayouts layouts;
     private final SetReader sets;
     private final int words;
@@ -34,8 +34,8 @@ public final class BatchReader implements ClockSets.Roots {
     BatchReader(LabelledSets store, int words) {
         this.words = words;
         layouts = store.layouts();
-        diagrams = store.diagrams();
-        sets = diagrams.newReader();
+        clockSets = store.store();
+        sets = clockSets.newReader();
     }
 
     /** Turns to a batch whose beginning has been read. */
@@ -55,9 +55,9 @@ public final class BatchReader implements ClockSets.Roots {
 
     /** Does the same, and also gives their labels. */
     public void readSome(StateSets into, int[] visited, int @Nullable [] labels) {
-        long mostWork = diagrams.work() + WORK_AT_ONCE;
+        long mostWork = clockSets.work() + WORK_AT_ONCE;
         into.size = 0;
-        while (!in.atEnd() && diagrams.work() < mostWork) {
+        while (!in.atEnd() && clockSets.work() < mostWork) {
             nextRun = nextRun > 0 ? nextRun : kind == BatchWriter.OF_RUNS ? in.readInt() : 1;
             if (into.size + nextRun > into.capacity()) {
                 break;
@@ -69,8 +69,8 @@ public final class BatchReader implements ClockSets.Roots {
         if (kind == BatchWriter.OF_RUNS) {
             sets.forget();
         } else {
-            diagrams.internAll(visited, into.size);
-            diagrams.internAll(into.sets, into.size);
+            clockSets.internAll(visited, into.size);
+            clockSets.internAll(into.sets, into.size);
             sets.internKnown();
         }
     }

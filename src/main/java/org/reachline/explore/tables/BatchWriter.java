@@ -41,7 +41,7 @@ public final class BatchWriter {
         this.words = words;
         this.sender = sender;
         layouts = store.layouts();
-        sets = store.diagrams().newWriter();
+        sets = store.store().newWriter();
         out = new NumberWriter().write(sender + 1).write(kind);
     }
 

@@ -190,7 +190,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
         table.add(slot, markings, at, visited);
         size++;
-        count(markings, at, group, sets.diagrams().size(visited));
+        count(markings, at, group, sets.store().weight(visited));
     }
 
     /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
@@ -291,7 +291,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     /** A marking's visited states have left. */
     public void subtract(int[] markings, int at, int group, int visited) {
-        count(markings, at, group, -sets.diagrams().size(visited));
+        count(markings, at, group, -sets.store().weight(visited));
     }
 
     /** Keeps the sets of a table in a collection. */

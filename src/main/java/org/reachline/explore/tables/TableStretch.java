@@ -65,19 +65,19 @@ public final class TableStretch {
     }
 
     /** Moves on to a marking that has no pending states, and returns false if there is none. */
-    public boolean advance(ClockSets diagrams) {
+    public boolean advance(ClockSets clockSets) {
         while (position == listed) {
             if (isDone()) {
                 return false;
             }
-            listMore(diagrams);
+            listMore(clockSets);
         }
         slot = slots[position++];
         return true;
     }
 
     /** It also fetches their sets, which the caller is about to read. */
-    private void listMore(ClockSets diagrams) {
+    private void listMore(ClockSets clockSets) {
         if (next >= end) {
             table = tables.get(nextTable++);
             next = table.startOfPart(part, parts);
@@ -87,7 +87,7 @@ public final class TableStretch {
         listed = table.listPositive(next, limit, slots, sets);
         position = 0;
         next = limit;
-        diagrams.prefetch(sets, listed);
+        clockSets.prefetch(sets, listed);
     }
 
     public boolean isDone() {

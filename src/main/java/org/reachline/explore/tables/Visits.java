@@ -1,4 +1,5 @@
 package org.reachline.explore.tables;
+import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.explore.tables.MarkingStore.QUEUED;
 import static org.reachline.states.clocks.Sets.EMPTY;
@@ -39,6 +40,9 @@ public final class Visits {
     private final int[] values = new int[Prefetch.AT_ONCE];
     private final int[] known = new int[Prefetch.AT_ONCE];
     private final int[] offered = new int[Prefetch.AT_ONCE];
+
+/** By the index in {@link #fresh}, the visited set before the visit. */
+private final int[] earlier = new int[Prefetch.AT_ONCE];
 
     Visits(MarkingStore store, SetGraph graph, StateCounts counts) {
         this.store = store;
@@ -112,16 +116,11 @@ public final class Visits {
                 firstVisits.add(fresh.size);
             }
             if (offered[index] != EMPTY) {
-                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]);
+                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]); earlier[fresh.size] = queue.first(record); known[fresh.size] = known[index];
                 fresh.add(queue.cells, record, offered[index]);
             }
         }
-        sets.diagrams().prefetch(fresh.sets, fresh.size);
-        for (int index = 0; index < fresh.size; index++) {
-            counts.add(
-                    codec.configurationOf(fresh.markings, index * fresh.words),
-                    freshGroups[index],
-                    sets.diagrams().size(fresh.sets[index]));
-        }
+        ClockSets clockSets = sets.store();
+ clockSets.prefetch(fresh.sets, fresh.size); for (int index = 0; index < fresh.size; index++) { counts.add( codec.configurationOf(fresh.markings, index * fresh.words), freshGroups[index], clockSets.gain(earlier[index], known[index], fresh.sets[index])); }
     }
 }

@@ -30,14 +30,14 @@ final class ReachedMarkings implements ClockSets.Roots {
     private static final int EXPANSIONS_BEFORE_LAYERS = 32;
 
     private final LabelledSets sets;
-    private final SingleStates singles;
+    
     private final RecordTable records;
     /** Takes the place of {@link #VISITED} for the markings that were expanded often. */
     private final Int2ObjectMap<VisitedLayers> layered = new Int2ObjectOpenHashMap<>();
 
     ReachedMarkings(SetGraph graph, MemoryAccount memory) {
         sets = graph.sets();
-        singles = new SingleStates(sets);
+        
         records = new RecordTable(FIELDS, memory);
     }
 
@@ -77,7 +77,7 @@ final class ReachedMarkings implements ClockSets.Roots {
                 PENDING,
                 isPending(marking)
                         ? sets.union(records.get(marking, PENDING), set)
-                        : sets.diagrams().intern(set));
+                        : sets.store().intern(set));
         records.set(marking, ARRIVAL, arrival - VisitLog.NONE);
     }
 
@@ -87,18 +87,18 @@ final class ReachedMarkings implements ClockSets.Roots {
         records.set(marking, PENDING, EMPTY);
         records.set(marking, ARRIVAL, 0);
         records.set(marking, EXPANSIONS, expansions(marking) + (fresh == EMPTY ? 0 : 1));
-        return sets.diagrams().intern(fresh);
+        return sets.store().intern(fresh);
     }
 
     private int addVisited(int marking, int offered) {
         int visited = records.get(marking, VISITED);
-        if (expansions(marking) < EXPANSIONS_BEFORE_LAYERS) {
+        if (expansions(marking) < EXPANSIONS_BEFORE_LAYERS || !sets.areDiagrams()) {
             long added = sets.addNew(visited, offered);
             records.set(marking, VISITED, ClockSets.unionOf(added));
             return ClockSets.newOf(added);
         }
         if (visited != EMPTY) {
-            layered.put(marking, new VisitedLayers(sets, singles, visited));
+            layered.put(marking, new VisitedLayers(sets, new SingleStates(sets), visited));
             records.set(marking, VISITED, EMPTY);
         }
         return layered.get(marking).add(offered);

@@ -38,7 +38,7 @@ final class VisitedLayers implements ClockSets.Roots {
             layers.push(ClockSets.unionOf(added));
             return ClockSets.newOf(added);
         }
-        int fresh = sets.diagrams().intern(singles.filter(offered, this::lacks));
+        int fresh = sets.store().intern(singles.filter(offered, this::lacks));
         if (fresh != EMPTY) {
             layers.push(fresh);
         }
@@ -63,7 +63,7 @@ final class VisitedLayers implements ClockSets.Roots {
     }
 
     private long sizeOf(int set) {
-        return sets.diagrams().size(set);
+        return sets.store().size(set);
     }
 
     @Override

@@ -6,7 +6,7 @@ import static org.reachline.states.clocks.Sets.UNIT;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
- * The operations of a {@link ClockSets} that only a backward search needs. Its thread uses it.
+ * The operations of a {@link DiagramSets} that only a backward search needs. Its thread uses it.
  *
  * <p>A set may be <i>timed</i>: it then has one more level at the bottom, with every number from 0 up to some time, such as
  * the longest that a path from that member takes. Unions keep the longer time, and a wait has a {@link WaitEffect} on it.

@@ -1,311 +1,125 @@
 package org.reachline.states.clocks;
-
-import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.clocks.Sets.INFINITY;
-
 import java.util.List;
-import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
-import org.reachline.platform.memory.MemoryAccount;
+import java.util.function.IntUnaryOperator;
+import java.math.BigInteger;
 
 /**
- * A store of sets of clock values, with every operation on them. One thread uses it at a time.
- * Its {@link #newSibling siblings} have the same interned sets and instructions, and other threads may use those meanwhile.
+ * A store of sets of clock values, of one kind: decision diagrams or unions of zones. A set is an {@code int}, and has a <i>label</i>, which
+ * tells its user what its coordinates mean. The operands of an operation have the same label. One thread uses a store at a time.
+ * Its <i>siblings</i> have the same interned sets, and other threads may use those meanwhile.
+ *
+ * <p>Equal numbers mean equal sets, but equal sets may have different numbers. Only the empty set is always {@link Sets#EMPTY}.
+ *
+ * <p>A set may be <i>timed</i>: each member then has every time from 0 up to some bound, such as the longest that a path from it takes.
+ * Unions keep the longer time, and a wait has a {@link WaitEffect} on it.
  *
  * <p>A set stays valid until the next {@link #tidy}, or if it is {@link #intern interned} until the next {@link #collect}. Any operation may throw {@link
  * org.reachline.platform.failure.NoVerdictException} for lack of memory, after which the store is of no further use.
  */
-public final class ClockSets {
-    /** {@link #meets} makes no nodes, but its caller has mostly built a restriction for it. */
-    private static final int WORK_PER_TEST = 100;
+public interface ClockSets {
+    /** Stands for a count that a long cannot hold. */
+    long TOO_MANY = Long.MAX_VALUE;
 
-    private static final int FIRST_YOUNG_WORDS = 1 << 12;
+    /** Counts a set's members, which may be dear, or returns {@link #TOO_MANY}. Diagrams throw {@link ArithmeticException} instead. */
+    long size(int set);
 
-    /** Keeps the young nodes within the processor's second cache. */
-    private static final int MOST_YOUNG_WORDS = 1 << 15;
+    BigInteger exactSize(int set);
 
-    /** The caches are sized anew after this much work, even if it has made few young nodes. */
-    private static final int MOST_WORK_TO_TIDY = 1 << 22;
+    /** Returns a cheap measure of a set, which is positive unless it is empty. A set that is written and read again keeps it. */
+    long weight(int set);
 
-    private final MemoryAccount memory;
-    private final OldNodes old;
-    private final NodeStore store;
-    private final EntryStack stack;
-    private final UniqueNodes unique;
-    private final Merger merger;
-    private final long[] onePair = new long[1];
-    private final long[] interning = new long[Prefetch.AT_ONCE];
-    private final Unions unions;
-    private final Projector projector;
-    private final TimeElapse elapse;
-    private final MomentCounter counter;
-    private final CacheSize cacheSize;
-    private final Interner interner;
-    private @Nullable BackwardSets backward;
-    private long youngLimitWords = FIRST_YOUNG_WORDS;
-    private long workWhenTidied;
-    private long droppedWords;
-    private long tests;
+    /** Returns the weight of the union that {@link #addNew} made, less that of the known set. */
+    long gain(int known, int union, int fresh);
 
-    public ClockSets(MemoryAccount memory) {
-        this(new OldNodes(memory), new Interner(), memory);
-    }
+    int union(int one, int other);
 
-    private ClockSets(OldNodes old, Interner interner, MemoryAccount memory) {
-        this.old = old;
-        this.interner = interner;
-        this.memory = memory;
-        cacheSize = new CacheSize(memory.limitBytes());
-        store = new NodeStore(old.range, memory);
-        stack = new EntryStack(memory);
-        unique = old.join(store);
-        merger = new Merger(store, unique, memory);
-        unions = new Unions(store, stack, memory);
-        projector = new Projector(store, stack, unions, memory);
-        elapse = new TimeElapse(store, stack, unions, memory);
-        counter = new MomentCounter(store, memory);
-    }
+    /** Only the first set may be timed, and its members keep their times. */
+    int intersection(int set, int other);
 
-    /** Returns a store with the same interned sets, which charges all else to an account. No sibling is in use. */
-    public ClockSets newSibling(MemoryAccount own) {
-        return new ClockSets(old, interner, own);
-    }
+    /** Only the other set may be timed. */
+    int difference(int set, int other);
 
-    /** This sibling is of no further use. The sets that it has interned stay. No other is in use. */
-    public void leave() {
-        old.leave(unique);
-    }
-
-    /** Throws {@link ArithmeticException} if the members overflow a long. */
-    public long size(int set) {
-        return store.size(set);
-    }
-
-    public int union(int one, int other) {
-        cacheSize.countOperation();
-        return unions.union(one, other);
-    }
-
-    /** Adds a set to another, and interns the union. {@link #unionOf} and {@link #newOf} take the result apart. */
-    public long addNew(int known, int offered) {
-        onePair[0] = pair(intern(known), offered);
-        merger.merge(onePair, 1, true);
-        return onePair[0];
-    }
+    /** Whether an interned part of an interned set is all of it. */
+    boolean isAll(int part, int whole);
 
     /**
-     * Replaces each {@link #pair} of sets by what {@link #addNew} returns for them. That is much
-     * faster than one at a time. If the new members are not wanted, they are only empty or not.
+     * Adds a set to another, and interns the union. {@link #unionOf} and {@link #newOf} take the result apart. The <i>fresh</i> set has
+     * every offered member that was not known, and may have other members of the union. Endless additions of members
+     * from a finite range leave it empty in the end.
      */
-    public void addAll(long[] pairs, int count, boolean newMembersWanted) {
-        for (int index = 0; index < count; index++) {
-            if (!isInterned(unionOf(pairs[index]))) {
-                pairs[index] = pair(intern(unionOf(pairs[index])), newOf(pairs[index]));
-            }
-        }
-        merger.merge(pairs, count, newMembersWanted);
-    }
+    long addNew(int known, int offered);
+
+    /** Replaces each {@link #pair} of sets by what {@link #addNew} returns for them. If the fresh sets are not wanted, they are only empty or not. */
+    void addAll(long[] pairs, int count, boolean freshWanted);
+
+    /** Whether it has met a time that was too long to hold, so that the longest time may stand for a longer one. */
+    boolean hasCutTimes();
+
+    /** The set is not empty. */
+    int labelOf(int set);
+
+    /** Returns the lasting form of a set. */
+    int intern(int set);
+
+    /** Replaces at most {@link Prefetch#AT_ONCE} sets by their lasting forms. */
+    void internAll(int[] sets, int count);
+
+    /** Reads the beginnings of some sets. See {@link Prefetch}. */
+    void prefetch(int[] sets, int count);
+
+    SetWriter newWriter();
+
+    SetReader newReader();
+
+    /** Returns a freezer whose bytes will follow so many earlier ones. */
+    SetFreezer newFreezer(int earlierBytes);
+
+    /** Returns the sets that {@link SetFreezer}s of this store have written. */
+    FrozenSets frozenIn(byte[] bytes);
+
+    /** Returns a measure of all the work so far. A unit is about what it takes to make one word of a diagram's node. */
+    long work();
+
+    /** Lets go of the sets that are not interned, if they are worth it. */
+    void tidy();
+
+    /**
+     * Returns how much garbage there may be, where 1 is enough for a collection. That visits every root, so it waits for more
+     * garbage than that. More than half of the free memory counts as infinite.
+     */
+    double garbage(long roots);
+
+    /** Whether the interned sets take so many of a store's numbers that they had better be divided between stores. */
+    boolean isCrowded();
+
+    /** Frees all sets of this store and its siblings but the roots, which may be updated several times. The crew has a thread for each sibling. */
+    void collect(List<ClockSets> siblings, Roots roots, Crew crew);
+
+    /** This sibling is of no further use. The sets that it has interned stay. No other is in use. */
+    void leave();
 
     /** Returns what {@link #addNew} does for this union and these new members. */
-    public static long pair(int union, int fresh) {
+    static long pair(int union, int fresh) {
         return (long) union << Integer.SIZE | Integer.toUnsignedLong(fresh);
     }
 
-    public static int unionOf(long added) {
+    static int unionOf(long added) {
         return (int) (added >>> Integer.SIZE);
     }
 
-    /** Returns the offered members that were not known. */
-    public static int newOf(long added) {
+    /** Returns the fresh set. */
+    static int newOf(long added) {
         return (int) added;
     }
 
-    public int project(int set, Projection projection) {
-        cacheSize.countOperation();
-        return set == EMPTY ? EMPTY : projector.project(set, projection, 0);
-    }
-
-    /** Returns the instruction to keep a level's values in a guard, lowered to a cap, followed by others. */
-    public Projection keep(Interval guard, long cap, Projection next) {
-        boolean idle = guard.isAll() && cap == INFINITY && next == Projection.IDENTITY;
-        return idle ? next : projection(Projection.Kind.KEEP, guard, cap, next);
-    }
-
-    /** Returns the instruction to keep the members whose level lies in a guard, and to remove that level. */
-    public Projection drop(Interval guard, Projection next) {
-        return projection(Projection.Kind.DROP, guard, INFINITY, next);
-    }
-
-    /** Returns the instruction to keep a level, and to hand its value to the next {@link #insert}. */
-    public Projection copy(Projection next) {
-        return projection(Projection.Kind.COPY, Interval.ALL, INFINITY, next);
-    }
-
-    /** Returns the instruction to insert a level with the value of a {@link #copy} above, or else with 0. */
-    public Projection insert(Projection next) {
-        return projection(Projection.Kind.PASTE, Interval.ALL, INFINITY, next);
-    }
-
-    private Projection projection(Projection.Kind kind, Interval guard, long cap, Projection next) {
-        return interner.intern(
-                new Projection.Description(kind, guard, cap, next),
-                Projection.class,
-                id -> new Projection(id, kind, guard, cap, next));
-    }
-
-    /** Lets go of the projections, rules and queries. Those that a caller holds stay valid. */
-    public void forgetInstructions() {
-        interner.clear();
-    }
-
-    /** Returns the projection that keeps the members in a box, which is not empty. */
-    public Projection restriction(Box box) {
-        Projection projection = Projection.IDENTITY;
-        for (Interval side : box.sides().reversed()) {
-            projection = keep(side, INFINITY, projection);
-        }
-        return projection;
-    }
-
-    /** Returns the members that lie in a box. */
-    public int restrict(int set, Box box) {
-        return project(set, restriction(box));
-    }
-
-    /** Whether a {@link #restriction} leaves anything of a set. */
-    public boolean meets(int set, Projection restriction) {
-        tests++;
-        return set != EMPTY && projector.meets(set, restriction);
-    }
-
-    /**
-     * Returns the rule by which time passes until a member lies in one of the boxes {@code due}.
-     *
-     * @param stops the value at which each level's clock stops
-     * @param active the boxes whose moments are wanted, which cover the due ones
-     */
-    public WaitRule waitRule(long[] stops, List<Box> due, List<Box> active) {
-        return WaitRules.build(interner, stops, due, active);
-    }
-
-    /** Returns every wanted moment that the members of a set pass, their first and last included, and perhaps others. */
-    public int moments(int set, WaitRule rule) {
-        return set == EMPTY ? EMPTY : elapse.moments(set, rule);
-    }
-
-    /**
-     * Returns the question which members lie in a guard after a wait, during which they were in none of the boxes
-     * {@code due}. Clocks do not stop. There is at least one level, and each box constrains one.
-     *
-     * @param absentLevel the level of the boxes that the sets lack because it is 0, or -1
-     */
-    public MomentQuery momentQuery(int absentLevel, List<Box> due, Box guard) {
-        return MomentQuery.of(interner, absentLevel, due, guard);
-    }
-
-    /** Counts the pairs of a member and one of some waits that a query accepts. */
-    public long count(int set, MomentQuery query, Interval waits) {
-        return counter.count(set, query, waits);
-    }
-
-    /** Returns the values of a member that has some property. {@code anyHas} tells whether a subset has such a member. */
-    public long[] pick(int set, IntPredicate anyHas) {
-        return new MemberSearch(store, stack).find(set, anyHas);
-    }
-
-    public BackwardSets backward() {
-        if (backward == null) {
-            backward = new BackwardSets(store, stack, unions, memory);
-        }
-        return backward;
-    }
-
-    public SetMembers members() {
-        return new SetMembers(store, stack);
-    }
-
-    /** Returns a set with one more level on top, which holds a number. */
-    public int label(int set, int label) {
-        int base = stack.top;
-        stack.put(base, label, label + 1L, set);
-        return store.make(stack, base);
-    }
-
-    /** Returns the number of a set that {@link #label} made, or of a subset of that which is not empty. */
-    public int labelOf(int labelled) {
-        return (int) Sets.end(store.lastEntry(labelled)) - 1;
-    }
-
-    /** Returns the set below a label. */
-    public int unlabel(int labelled) {
-        return Sets.child(store.lastEntry(labelled));
-    }
-
-    /** Returns the lasting form of a set. Equal sets have the same one. */
-    public int intern(int set) {
-        if (isInterned(set)) {
-            return set;
-        }
-        int copy = store.copyOf(set);
-        return copy != EMPTY ? copy : unionOf(addNew(EMPTY, set));
-    }
-
-    /** Replaces at most {@link Prefetch#AT_ONCE} sets by their lasting forms, which is faster than one at a time. */
-    public void internAll(int[] sets, int count) {
-        for (int index = 0; index < count; index++) {
-            interning[index] = pair(EMPTY, sets[index]);
-        }
-        merger.merge(interning, count, false);
-        for (int index = 0; index < count; index++) {
-            sets[index] = unionOf(interning[index]);
-        }
-    }
-
-    public static boolean isInterned(int set) {
+    static boolean isInterned(int set) {
         return !NodeStore.isYoung(set);
-    }
-
-    /** Reads the beginnings of some sets. See {@link Prefetch}. */
-    public void prefetch(int[] sets, int count) {
-        store.prefetch(sets, count);
-    }
-
-    public SetWriter newWriter() {
-        return new SetWriter(store);
-    }
-
-    public SetReader newReader() {
-        return new SetReader(this, store, stack);
-    }
-
-    /** Returns the sets that {@link SetFreezer}s of this store have written. */
-    public FrozenSets frozenIn(byte[] bytes) {
-        return new FrozenSets(bytes, unique, stack, memory);
-    }
-
-    /** Returns a freezer whose bytes will follow so many earlier ones. */
-    public SetFreezer newFreezer(int earlierBytes) {
-        return new SetFreezer(store, stack, earlierBytes);
-    }
-
-    /** Returns a measure of all the work so far: the words of the nodes that were made, and some for each test. */
-    public long work() {
-        return droppedWords + store.young.usedWords() + merger.work() + WORK_PER_TEST * tests;
-    }
-
-    /** Lets go of the sets that are not interned, if they are worth it. */
-    public void tidy() {
-        if (store.young.usedWords() > youngLimitWords || work() - workWhenTidied > MOST_WORK_TO_TIDY) {
-            dropYoung();
-            youngLimitWords = Math.min(MOST_YOUNG_WORDS, 2 * youngLimitWords);
-        }
     }
 
     /** Passes the interned sets that are to stay through a function, and uses the results in their place. */
     @FunctionalInterface
-    public interface Roots {
+    interface Roots {
         void update(IntUnaryOperator keep);
 
         /** Does one of some parts of that, while other threads do the others. */
@@ -318,7 +132,7 @@ public final class ClockSets {
 
     /** Roots that are many enough to be divided between threads. */
     @FunctionalInterface
-    public interface DividedRoots extends Roots {
+    interface DividedRoots extends Roots {
         @Override
         void updatePart(IntUnaryOperator keep, int part, int parts);
 
@@ -328,37 +142,4 @@ public final class ClockSets {
         }
     }
 
-    /**
-     * Returns how much garbage there may be, where 1 is enough for a collection. That visits every root, so it waits for more
-     * garbage than that. More than half of the free memory counts as infinite.
-     */
-    public double garbage(long roots) {
-        return old.garbage(store.old.usedWordsOfRange(), roots);
-    }
-
-    /** Whether the interned sets take so many of a store's addresses that they had better be divided between stores. */
-    public boolean isCrowded() {
-        return old.isCrowded();
-    }
-
-    /** Frees all sets of a store and its siblings but the roots, which are updated several times. The crew has a thread for each. */
-    public static void collect(List<ClockSets> siblings, Roots roots, Crew crew) {
-        crew.run(member -> siblings.get(member).dropYoung());
-        siblings.getFirst().old.collect(roots, crew);
-    }
-
-    private void dropYoung() {
-        int cacheBits = cacheSize.next(work() - workWhenTidied);
-        workWhenTidied = work();
-        droppedWords += store.young.usedWords();
-        store.dropYoung(cacheBits);
-        merger.forget(cacheBits);
-        unions.forget(cacheBits);
-        projector.forget(cacheBits);
-        elapse.forget(cacheBits);
-        counter.forget();
-        if (backward != null) {
-            backward.forget(cacheBits);
-        }
-    }
 }

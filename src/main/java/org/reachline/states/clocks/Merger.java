@@ -80,7 +80,7 @@ final class Merger {
     }
 
     /**
-     * Replaces each {@link ClockSets#pair pair} of an interned set and another by their interned union and the members that
+     * Replaces each {@link DiagramSets#pair pair} of an interned set and another by their interned union and the members that
      * the first lacked. If those are not wanted, they are only empty or not.
      */
     void merge(long[] pairs, int count, boolean newMembersWanted) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks, from one level down, which members can wait for some time and then lie in a guard. Valid only for the {@link
- * ClockSets} that made it, and its siblings. Thread-safe.
+ * DiagramSets} that made it, and its siblings. Thread-safe.
  *
  * <p>Clocks do not stop here, so that different waits lead to different moments. A member can wait until it first
  * enters a box in which time stands still. For a box on one level, that level alone tells when. For a box on several,
@@ -85,7 +85,7 @@ public final class MomentQuery {
         byValue = branches ? new ConcurrentHashMap<>() : Map.of();
     }
 
-    /** See {@link ClockSets#momentQuery}. */
+    /** See {@link DiagramSets#momentQuery}. */
     static MomentQuery of(Interner interner, int absentLevel, List<Box> due, Box guard) {
         List<Box> wide = due.stream().filter(box -> box.constraintsFrom(0) > 1).toList();
         Level level = null;

@@ -6,7 +6,7 @@ import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
- * The nodes of the interned sets, which several {@link ClockSets} may share. Any of their threads may ask for the {@link #garbage}.
+ * The nodes of the interned sets, which several {@link DiagramSets} may share. Any of their threads may ask for the {@link #garbage}.
  * All else needs them to be at rest.
  */
 final class OldNodes {
@@ -43,7 +43,7 @@ final class OldNodes {
         index.share(members.size() > 1);
     }
 
-    /** See {@link ClockSets#garbage}. */
+    /** See {@link DiagramSets#garbage}. */
     double garbage(long usedWords, long roots) {
         long added = usedWords - liveWords;
         if (added < liveWords / 4 + LEAST_WORDS_IF_SHORT) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What happens to the levels of a set in no time: a list with one instruction for each level, from the top. Levels
- * below its end stay as they are. Immutable, and valid only for the {@link ClockSets} that made it.
+ * below its end stay as they are. Immutable, and valid only for the {@link DiagramSets} that made it.
  */
 public final class Projection {
     /** Leaves a set as it is. */

@@ -44,7 +44,7 @@ public final class SetMembers {
         return below == UNIT;
     }
 
-    /** Whether all members pass a test, which gets them in one array and does not {@link ClockSets#tidy tidy}. */
+    /** Whether all members pass a test, which gets them in one array and does not {@link DiagramSets#tidy tidy}. */
     public boolean allMatch(int set, int levels, Predicate<long[]> test) {
         return allMatch(set, new long[levels], 0, test);
     }

@@ -1,82 +1,16 @@
 package org.reachline.states.clocks;
-
-import static org.reachline.states.clocks.Sets.EMPTY;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntSupplier;
-import java.util.function.IntUnaryOperator;
 import org.reachline.platform.store.NumberReader;
+import java.util.function.IntSupplier;
 
-/** Reads the sets that one {@link SetWriter} wrote, in their order. They are not interned. */
-public final class SetReader implements ClockSets.Roots {
-    private final ClockSets sets;
-    private final NodeStore store;
-    private final EntryStack stack;
-    private final IntArrayList known = new IntArrayList();
-    private int internedCount;
-
-    SetReader(ClockSets sets, NodeStore store, EntryStack stack) {
-        this.sets = sets;
-        this.store = store;
-        this.stack = stack;
-    }
-
+/** Reads the sets that one {@link SetWriter} wrote, in their order. They are not interned. After {@link #internKnown}, it goes on after a collection in which it was a root. */
+public interface SetReader extends ClockSets.Roots {
     /** Reads what {@link SetWriter#writeLabelled} wrote. */
-    public int readLabelled(NumberReader in, IntSupplier readLabel) {
-        long first = in.readLong();
-        if (first != (SetWriter.LABELLED << SetWriter.KIND_BITS | SetWriter.TERMINAL)) {
-            return read(first, in);
-        }
-        int label = readLabel.getAsInt();
-        return remember(sets.label(read(in), label));
-    }
+    int readLabelled(NumberReader in, IntSupplier readLabel);
 
     /** Lets it go on after a {@link ClockSets#tidy}. That is quick once the sets that it has read are interned. */
-    public void internKnown() {
-        for (; internedCount < known.size(); internedCount++) {
-            known.set(internedCount, sets.intern(known.getInt(internedCount)));
-        }
-    }
+    void internKnown();
 
     /** Does the same if no later set will name a node that it has read. */
-    public void forget() {
-        known.clear();
-        internedCount = 0;
-    }
+    void forget();
 
-    /** After {@link #internKnown}, it goes on after a collection in which it was a root. */
-    @Override
-    public void update(IntUnaryOperator keep) {
-        known.replaceAll(keep);
-    }
-
-    int read(NumberReader in) {
-        return read(in.readLong(), in);
-    }
-
-    private int read(long first, NumberReader in) {
-        int number = (int) (first >>> SetWriter.KIND_BITS);
-        return switch ((int) first & (1 << SetWriter.KIND_BITS) - 1) {
-            case SetWriter.TERMINAL -> number;
-            case SetWriter.INTERVAL -> Sets.leaf(number, number + in.readInt());
-            case SetWriter.EARLIER -> known.getInt(known.size() - 1 - number);
-            default -> readNode(number, in);
-        };
-    }
-
-    private int readNode(int entries, NumberReader in) {
-        int base = stack.top;
-        long end = 0;
-        for (int index = 0; index < entries; index++) {
-            long shape = in.readLong();
-            end += shape >>> 1;
-            stack.append(base, end, (shape & 1) == 1 ? EMPTY : read(in));
-        }
-        return remember(store.make(stack, base));
-    }
-
-    private int remember(int set) {
-        known.add(set);
-        return set;
-    }
 }

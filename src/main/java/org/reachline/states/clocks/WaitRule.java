@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where time may pass: a decision diagram over the levels of a set, from this level down. Immutable, and valid only for
- * the {@link ClockSets} that made it.
+ * the {@link DiagramSets} that made it.
  */
 public final class WaitRule {
     /** Lies below the last level. */

@@ -33,7 +33,7 @@ final class WaitRules {
         activities = new ArrayList<>(Collections.nCopies(stops.length, List.of()));
     }
 
-    /** See {@link ClockSets#waitRule}. */
+    /** See {@link DiagramSets#waitRule}. */
     static WaitRule build(Interner interner, long[] stops, List<Box> due, List<Box> active) {
         WaitRules rules = new WaitRules(interner, stops);
         rules.findActivities(active);

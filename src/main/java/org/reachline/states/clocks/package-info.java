@@ -3,6 +3,6 @@
  *
  * <p>A set is an {@code int} that refers into a {@link org.reachline.states.clocks.NodeStore}. Each level of a diagram holds
  * one clock's value, and every path through a diagram has the same number of levels. {@link
- * org.reachline.states.clocks.ClockSets} is the way in.
+ * org.reachline.states.clocks.DiagramSets} is the way in.
  */
 package org.reachline.states.clocks;

@@ -6,7 +6,7 @@ import static org.reachline.states.symbolic.ClockLayout.ZERO;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.states.clocks.Box;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.MomentQuery;
 import org.reachline.states.clocks.Projection;
@@ -21,7 +21,7 @@ final class ClockAction {
     /** Turns the moments of the timing into the successors, whose levels the normalisation then puts in order. */
     final Projection projection;
 
-    final ClockLayouts.Conversion normalisation;
+    final LayoutConversions.Conversion normalisation;
 
     /** Is null if no moment lies in the guard. */
     final @Nullable Box guard;
@@ -46,7 +46,7 @@ final class ClockAction {
      */
     record Target(long[] stops, int[] sources, Effect.Kind kind) {}
 
-    ClockAction(ClockSets sets, ClockLayouts layouts, Timing timing, @Nullable Box guard, Target target) {
+    ClockAction(DiagramSets sets, ClockLayouts layouts, LayoutConversions conversions, Timing timing, @Nullable Box guard, Target target) {
         this.timing = timing;
         this.guard = guard;
         switches = target.kind() == Effect.Kind.SWITCH;
@@ -66,7 +66,7 @@ final class ClockAction {
         }
         Arrays.setAll(levels, clock -> levels[clock] < 0 ? ZERO : renumbered[levels[clock]]);
         int result = layouts.of(target.stops(), levels).id;
-        normalisation = layouts.join(result, result);
+        normalisation = conversions.join(result, result);
         Projection below = Projection.IDENTITY;
         for (int position = keptStops.length - 1; position >= 0 && guard != null; position--) {
             long stop = keptStops[position];
@@ -81,7 +81,7 @@ final class ClockAction {
     }
 
     /** Returns how many edges with this action leave a set of states. */
-    long edges(ClockSets sets, int set) {
+    long edges(DiagramSets sets, int set) {
         if (guard == null) {
             return 0;
         }
@@ -105,7 +105,7 @@ final class ClockAction {
      *
      * @param stops for each position, or 0 if its clock is none of those
      */
-    private long edgesUntilStopped(ClockSets sets, int set, MomentQuery anyMoment, Box within, long[] stops) {
+    private long edgesUntilStopped(DiagramSets sets, int set, MomentQuery anyMoment, Box within, long[] stops) {
         long longest = Arrays.stream(stops).max().orElseThrow();
         long edges = sets.count(set, anyMoment, new Interval(0, longest));
         if (repeating == null) {

@@ -1,4 +1,6 @@
 package org.reachline.states.symbolic;
+import org.reachline.states.clocks.ClockSets;
+import org.jspecify.annotations.Nullable;
 
 import static org.reachline.states.clocks.Sets.INFINITY;
 
@@ -11,19 +13,19 @@ import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
- * Finds the {@link Timing} of a layout and a shape, and the {@link ClockAction}s of effects under it. One thread uses it at a time.
+ * Finds the <i>timing</i> of a layout and a shape, which says how time passes, and the <i>actions</i> of effects under it. Each {@link SetKind} has its own types for them. One thread uses it at a time.
  *
  * <p>Each is found by a key that speaks of levels and bounds, not of places, so many shapes share one. It is built from
  * that key alone. Bounds stand in keys as unsigned ints.
  */
-final class ClockEffects {
+final class ClockEffects<T, A> {
     private static final int WINDOW_WORDS = 3;
     private static final int INSTANT = 0;
     private static final int WAITING = 1;
@@ -35,13 +37,13 @@ final class ClockEffects {
     /** Stands for the effect in the key of a timing. */
     private static final int NO_EFFECT = 0;
 
-    private final ClockSets sets;
+    private final ClockSets sets; private final Builder<T, A> builder;
     private final ClockLayouts layouts;
     private final MarkingCodec codec;
     private final Effects effects;
     private final MemoryAccount memory;
-    private final Instances<Timing> timings;
-    private final Instances<ClockAction> actions;
+    private final Instances<T> timings;
+    private final Instances<A> actions;
     private final InstanceKey description = new InstanceKey();
 
     /** The number of the action or timing for a layout, a shape and an effect. */
@@ -55,22 +57,24 @@ final class ClockEffects {
     /** One of those, whose source is a place or a level. */
     private record Clock(long stop, int source) {}
 
-    ClockEffects(
-            ClockSets sets,
-            ClockLayouts layouts,
-            ClockPlans plans,
-            MarkingCodec codec,
-            Effects effects,
-            MemoryAccount memory) {
-        this.sets = sets;
-        this.layouts = layouts;
-        this.codec = codec;
-        this.effects = effects;
-        this.memory = memory;
-        numbers = new KeyTable(KEY_WORDS, 1, memory);
-        timings = plans.timings();
-        actions = plans.actions();
-    }
+/** Makes the timings and actions of one kind of set. They are immutable, since threads share them. */
+interface Builder<T, A> {
+ /**
+  * @param starters is null if no time passes
+  * @param watched the windows in which switches lead elsewhere at each moment
+  */
+ T newTiming(ClockLayout layout, @Nullable List<Timing.Starter> starters, List<Timing.Window> watched);
+
+ A newAction(T timing, List<Timing.Window> guard, ClockAction.Target target);
+
+ /** Reads what every use of an action will. See {@link Prefetch}. */
+ int touch(A action);
+}
+
+ClockEffects(ClockSets sets, SetKind.Setting setting, Builder<T, A> builder, Instances<T> timings, Instances<A> actions) {
+ this.sets = sets; this.builder = builder; this.timings = timings; this.actions = actions;
+ layouts = setting.layouts(); codec = setting.codec(); effects = setting.effects(); memory = setting.memory();
+ numbers = new KeyTable(KEY_WORDS, 1, memory); }
 
     /** See {@link LabelledSets#forgetPlans}. */
     void forgetPlans() {
@@ -80,17 +84,13 @@ final class ClockEffects {
         numbers = new KeyTable(KEY_WORDS, 1, memory);
     }
 
-    Timing timing(int layout, TimingShape shape) {
-        int known = numbers.value(find(layout, shape.id, NO_EFFECT));
-        if (known != 0) {
-            return timings.get(known);
-        }
-        Timing timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
-        numbers.add(find(layout, shape.id, NO_EFFECT), key, 0, timing.id);
-        return timing;
-    }
+T timing(int layout, TimingShape shape) { return timings.get(timingNumber(layout, shape)); }
 
-    ClockAction action(int layout, TimingShape shape, int effect) {
+private int timingNumber(int layout, TimingShape shape) { int timing = numbers.value(find(layout, shape.id, NO_EFFECT));
+ if (timing == 0) { timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
+ numbers.add(find(layout, shape.id, NO_EFFECT), key, 0, timing); } return timing; }
+
+    A action(int layout, TimingShape shape, int effect) {
         int known = numbers.value(find(layout, shape.id, effect));
         return known != 0 ? actions.get(known) : addAction(layout, shape, effect);
     }
@@ -114,8 +114,7 @@ final class ClockEffects {
         searches.end(count);
         int read = 0;
         for (int index = 0; index < known; index++) {
-            ClockAction action = actions.get(found[index]);
-            read += action.timing.id + action.normalisation.joined();
+            read += builder.touch(actions.get(found[index]));
         }
         prefetch.use(read);
     }
@@ -135,18 +134,18 @@ final class ClockEffects {
         return numbers.find(key, 0);
     }
 
-    private ClockAction addAction(int layout, TimingShape shape, int effect) {
+    private A addAction(int layout, TimingShape shape, int effect) {
         Interruption.poll();
         Effect wanted = effects.get(effect);
         int action = wanted.kind() == Effect.Kind.SWITCH
-                ? ofSwitch(timing(layout, shape), shape, wanted)
-                : ofStep(timing(layout, shape), shape, wanted);
+                ? ofSwitch(timingNumber(layout, shape), layouts.get(layout), shape, wanted)
+                : ofStep(timingNumber(layout, shape), layouts.get(layout), shape, wanted);
         numbers.add(find(layout, shape.id, effect), key, 0, action);
         return actions.get(action);
     }
 
-    /** Returns the timing under which no time passes. */
-    private Timing instant(ClockLayout layout) {
+    /** Returns the number of the timing under which no time passes. */
+    private int instant(ClockLayout layout) {
         description.clear();
         description.write(layout.id);
         description.write(INSTANT);
@@ -154,7 +153,7 @@ final class ClockEffects {
         return internTiming(layout);
     }
 
-    private Timing waiting(ClockLayout layout, TimingShape shape) {
+    private int waiting(ClockLayout layout, TimingShape shape) {
         IndexedNet net = codec.nets().get(shape.configuration);
         description.clear();
         description.write(layout.id);
@@ -175,10 +174,10 @@ final class ClockEffects {
     }
 
     /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
-    private int ofStep(Timing timing, TimingShape shape, Effect effect) {
+    private int ofStep(int timing, ClockLayout layout, TimingShape shape, Effect effect) {
         beginAction(timing, effect.kind(), effect.guard().length);
         for (Effect.Window window : effect.guard()) {
-            int level = timing.layout.levels[clocksBefore(shape, window.place())];
+            int level = layout.levels[clocksBefore(shape, window.place())];
             addWindow(level, window.interval().low(), window.interval().high());
         }
         for (Effect.Reset reset : effect.resets()) {
@@ -186,21 +185,21 @@ final class ClockEffects {
             description.write(
                     reset.marked() ? (int) codec.nets().get(shape.configuration).stop(reset.place()) : 0);
         }
-        return internAction(timing);
+        return internAction(timing, layout);
     }
 
     /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
-    private int ofSwitch(Timing own, TimingShape shape, Effect effect) {
+    private int ofSwitch(int own, ClockLayout layout, TimingShape shape, Effect effect) {
         TargetClocks targets = targetsOf(shape, effect);
         boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != ClockAction.RESET);
-        Timing timing = keeps ? own : instant(own.layout);
+        int timing = keeps ? own : instant(layout);
         beginAction(timing, Effect.Kind.SWITCH, 0);
         for (int clock = 0; clock < targets.stops().length; clock++) {
             int place = targets.places()[clock];
             description.write((int) targets.stops()[clock]);
-            description.write(place == ClockAction.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
+            description.write(place == ClockAction.RESET ? place : layout.levels[clocksBefore(shape, place)]);
         }
-        return internAction(timing);
+        return internAction(timing, layout);
     }
 
     TargetClocks targetsOf(TimingShape shape, Effect effect) {
@@ -254,9 +253,9 @@ final class ClockEffects {
         }
     }
 
-    private void beginAction(Timing timing, Effect.Kind kind, int windows) {
+    private void beginAction(int timing, Effect.Kind kind, int windows) {
         description.clear();
-        description.write(timing.id);
+        description.write(timing);
         description.write(kind.code());
         description.write(windows);
     }
@@ -275,11 +274,10 @@ final class ClockEffects {
         description.write((int) Math.min(high, INFINITY));
     }
 
-    private Timing internTiming(ClockLayout layout) {
-        return timings.get(timings.intern(description, id -> newTiming(id, layout)));
+    private int internTiming(ClockLayout layout) { return timings.intern(description, _ -> newTiming(layout));
     }
 
-    private Timing newTiming(int id, ClockLayout layout) {
+    private T newTiming( ClockLayout layout) {
         List<Timing.Starter> starters = new ArrayList<>();
         List<Timing.Window> watched = windowsAt(2);
         int first = 3 + WINDOW_WORDS * watched.size();
@@ -288,18 +286,17 @@ final class ClockEffects {
                     windowsAt(at + 1), description.word(at) == LINGERS, description.word(at) == NEVER_DUE));
         }
         int kind = description.word(1);
-        return new Timing(id, sets, layout, kind == INSTANT ? null : starters, watched);
+        return builder.newTiming(layout, kind == INSTANT ? null : starters, watched);
     }
 
-    private int internAction(Timing timing) {
-        return actions.intern(description, _ -> newAction(timing));
+    private int internAction(int timing, ClockLayout layout) { return actions.intern(description, _ -> newAction(timings.get(timing), layout));
     }
 
-    private ClockAction newAction(Timing timing) {
+    private A newAction(T timing, ClockLayout layout) {
         List<Timing.Window> guard = windowsAt(2);
         Effect.Kind kind = Effect.Kind.of(description.word(1));
         int start = 3 + WINDOW_WORDS * guard.size();
-        List<Clock> clocks = kind == Effect.Kind.STEP ? editedClocks(timing.layout, start) : listedClocks(start);
+        List<Clock> clocks = kind == Effect.Kind.STEP ? editedClocks(layout, start) : listedClocks(start);
         long[] stops = new long[clocks.size()];
         int[] sources = new int[stops.length];
         for (int clock = 0; clock < stops.length; clock++) {
@@ -307,7 +304,7 @@ final class ClockEffects {
             sources[clock] = clocks.get(clock).source();
         }
         ClockAction.Target target = new ClockAction.Target(stops, sources, kind);
-        return new ClockAction(sets, layouts, timing, timing.narrow(timing.everything(), guard), target);
+        return builder.newAction(timing, guard, target);
     }
 
     /** Each edit is the index of a clock and whether that one ends, and then the stop of one that starts there, or 0. */

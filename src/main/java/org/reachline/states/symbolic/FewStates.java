@@ -48,7 +48,7 @@ final class FewStates {
     }
 
     /** Returns how many edges with an effect leave the states. */
-    long edges(Effect effect, ClockEffects effects) {
+    long edges(Effect effect, ClockEffects<?, ?> effects) {
         long edges = 0;
         for (int index = 0; index < members.size(); index++) {
             edges += waitsOf(members.get(index), effect, effects).size();
@@ -60,7 +60,7 @@ final class FewStates {
      * Returns where those edges lead, or {@link SmallSets#DECLINED} if it cannot afford the values of so many clocks. There
      * is at least one edge.
      */
-    int image(Effect effect, ClockEffects effects, SingleStates singles, LongPredicate affordable) {
+    int image(Effect effect, ClockEffects<?, ?> effects, SingleStates singles, LongPredicate affordable) {
         TargetClocks targets = effects.targetsOf(shape, effect);
         List<Interval> distinct = new ArrayList<>();
         long successors = 0;
@@ -93,7 +93,7 @@ final class FewStates {
                 sources.size());
     }
 
-    private Interval waitsOf(Member member, Effect effect, ClockEffects effects) {
+    private Interval waitsOf(Member member, Effect effect, ClockEffects<?, ?> effects) {
         if (effect.kind() == Effect.Kind.SWITCH) {
             return new Interval(
                     0, Math.min(member.waits().horizon(), untilStopped(member, effects.targetsOf(shape, effect))));

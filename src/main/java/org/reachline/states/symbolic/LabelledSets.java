@@ -1,4 +1,5 @@
 package org.reachline.states.symbolic;
+import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
@@ -8,15 +9,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
- * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link ClockLayout}. Markings share
+ * Sets of a marking's clock values, each labelled with its {@link ClockLayout}. Markings share
  * interned sets, and memos answer most questions about those. One thread uses it at a time.
  *
- * <p>Each helper of its {@link #crew} has a <i>sibling</i>, with the same interned sets and {@link ClockPlans}, and memos of its own.
+ * <p>Each helper of its {@link #crew} has a <i>sibling</i>, with the same interned sets and layouts, and memos of its own.
  */
 public final class LabelledSets {
     /** A memo may take this much however few the markings are. It suffices for the counts of one group of shards. */
@@ -26,8 +27,7 @@ public final class LabelledSets {
     private static final long IMAGE_BYTES_PER_ROOT = 16;
     private static final long PAIR_BYTES_PER_ROOT = 4;
 
-    final ClockEffects actions;
-    final SmallSets smallSets;
+    final SetKind kind;
     final ShapeMemo images;
     final ShapeMemo counts;
     final MemoPolicy policy = new MemoPolicy();
@@ -45,16 +45,13 @@ public final class LabelledSets {
     private final long[] additions = new long[Prefetch.AT_ONCE];
 
     /** What siblings have in common. There is one of them for each member of the crew, in the same order. */
-    private record Family(ClockPlans plans, List<LabelledSets> siblings, Crew crew) {}
+    private record Family(Instances<ClockLayout> layouts, List<LabelledSets> siblings, Crew crew) {}
 
     /** It becomes a sibling of {@code first}, if there is one. */
     LabelledSets(MarkingCodec codec, Effects effects, @Nullable LabelledSets first, MemoryAccount memory) {
         this.memory = memory;
-        family = first == null ? new Family(new ClockPlans(memory), new ArrayList<>(), new Crew()) : first.family;
-        sets = first == null ? new ClockSets(memory) : first.sets.newSibling(memory);
-        layouts = new ClockLayouts(sets, family.plans(), memory);
-        actions = new ClockEffects(sets, layouts, family.plans(), codec, effects, memory);
-        smallSets = new SmallSets(this, effects, actions, codec.nets(), memory);
+        family = first == null ? new Family(new Instances<>(memory), new ArrayList<>(), new Crew()) : first.family;
+        layouts = new ClockLayouts(family.layouts()); SetKind.Setting setting = new SetKind.Setting(codec, effects, layouts, memory); kind = first == null ? new DiagramKind(setting) : first.kind.newSibling(setting); sets = kind.store();
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);
         pairs = new PairMemo(memory);
@@ -78,9 +75,14 @@ public final class LabelledSets {
         policy.tellingMisses = misses;
     }
 
-    public ClockSets diagrams() {
-        return sets;
-    }
+    public ClockSets store() { return sets; }
+
+public boolean areDiagrams() { return kind instanceof DiagramKind; }
+
+/** They {@link #areDiagrams}. */
+public DiagramSets diagrams() { return diagramKind().sets; }
+
+DiagramKind diagramKind() { return (DiagramKind) kind; }
 
     public ClockLayouts layouts() {
         return layouts;
@@ -98,8 +100,8 @@ public final class LabelledSets {
 
     /** Does as {@link #addNew} for an offered set that need not be interned, and asks no memo. Neither is empty. */
     public long addUnshared(int known, int offered) {
-        int fitted = fit(offered, known);
-        return sets.addNew(fit(known, fitted), fitted);
+        int fitted = kind.fit(offered, known);
+        return sets.addNew(kind.fit(known, fitted), fitted);
     }
 
     /** Returns the union of an interned set and another if it is remembered, or else the empty set. */
@@ -158,8 +160,8 @@ public final class LabelledSets {
     private void computeAdditions(int count, boolean remembers) {
         sets.prefetch(operands, 2 * count);
         for (int index = 0; index < count; index++) {
-            int fitted = fit(operands[2 * index + 1], operands[2 * index]);
-            additions[index] = ClockSets.pair(fit(operands[2 * index], fitted), fitted);
+            int fitted = kind.fit(operands[2 * index + 1], operands[2 * index]);
+            additions[index] = ClockSets.pair(kind.fit(operands[2 * index], fitted), fitted);
         }
         sets.addAll(additions, count, true);
         for (int index = 0; index < count; index++) {
@@ -240,23 +242,18 @@ public final class LabelledSets {
             roots.updatePart(keep, part, parts);
             siblings.get(part).images.update(keep);
         };
-        ClockSets.collect(siblings.stream().map(LabelledSets::diagrams).toList(), all, crew());
+        sets.collect(siblings.stream().map(LabelledSets::store).toList(), all, crew());
         crew().run(member -> siblings.get(member).afterCollection());
     }
 
     /** Returns what {@link #forgetPlans} would free. */
     public long planBytes() {
-        ClockPlans plans = family.plans();
-        return plans.conversions().heldBytes()
-                + plans.timings().heldBytes()
-                + plans.actions().heldBytes();
+        return kind.planBytes();
     }
 
     /** Forgets what has been worked out for the layouts, which is done again on demand. It has no sibling. */
     public void forgetPlans() {
-        actions.forgetPlans();
-        layouts.forgetConversions();
-        sets.forgetInstructions();
+        kind.forgetPlans();
     }
 
     private void beforeCollection() {
@@ -273,42 +270,18 @@ public final class LabelledSets {
     private void afterCollection() {
         images.afterCollection();
         counts.afterCollection();
-        smallSets.forgetSets();
+        kind.forgetSets();
     }
 
     /** Returns the set in which all of some clocks are 0. */
     int zeros(long[] stops) {
-        return sets.intern(sets.label(UNIT, layouts.of(stops, new int[stops.length]).id));
+        return sets.intern(kind.zeros(layouts.of(stops, new int[stops.length])));
     }
 
     ClockLayout layoutOf(int set) {
         return layouts.get(sets.labelOf(set));
     }
 
-    /** Fetches the conversions that {@link #fit} will need for some sets and others, which may be empty. See {@link Prefetch}. */
-    void prefetchFits(int[] fitting, int[] others, int count) {
-        int wanted = 0;
-        for (int index = 0; index < count; index++) {
-            int own = sets.labelOf(fitting[index]);
-            int theirs = others[index] == EMPTY ? own : sets.labelOf(others[index]);
-            keys[wanted] = ClockSets.pair(own, theirs);
-            wanted += own == theirs ? 0 : 1;
-        }
-        layouts.prefetchJoins(keys, wanted);
-    }
 
-    /** Returns a set in the coarsest layout that can hold another set of its marking too. */
-    int fit(int set, int other) {
-        int own = sets.labelOf(set);
-        int theirs = sets.labelOf(other);
-        if (own == theirs) {
-            return set;
-        }
-        ClockLayouts.Conversion conversion = layouts.join(own, theirs);
-        return conversion.joined() == own ? set : convert(sets.unlabel(set), conversion);
-    }
 
-    int convert(int unlabelled, ClockLayouts.Conversion conversion) {
-        return sets.label(layouts.convert(unlabelled, conversion), conversion.joined());
-    }
 }

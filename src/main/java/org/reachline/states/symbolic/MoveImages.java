@@ -1,11 +1,12 @@
 package org.reachline.states.symbolic;
+import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
 import static org.reachline.states.symbolic.ShapeMemo.NUMBER;
 import static org.reachline.states.symbolic.ShapeMemo.UNKNOWN;
 
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Prefetch;
 
 /**
@@ -15,14 +16,11 @@ import org.reachline.states.clocks.Prefetch;
 final class MoveImages {
     // Topics that no effect has.
     private static final int STUCK = NUMBER;
-    private static final int STARTS = 2 | NUMBER;
+    private static final int STARTS = 2 | NUMBER; private static final int AT_REST = 4 | NUMBER; private static final int RESTING_WITH_STEP = 6 | NUMBER;
 
     private static final long MOST_EDGES_BESIDE_IMAGE = (1 << (ShapeMemo.ANSWER_BITS - ShapeMemo.SET_BITS)) - 1;
 
-    private final LabelledSets labelled;
-    private final ClockSets sets;
-    private final ClockEffects actions;
-    private final SmallSets smallSets;
+    private final SetKind kind; private final ClockSets sets; private final ClockEffects<?, ?> actions;
     private final ShapeMemo images;
     private final ShapeMemo counts;
     private final MemoPolicy policy;
@@ -32,10 +30,7 @@ final class MoveImages {
     private int computed;
 
     MoveImages(LabelledSets labelled) {
-        this.labelled = labelled;
-        actions = labelled.actions;
-        smallSets = labelled.smallSets;
-        sets = labelled.diagrams();
+        kind = labelled.kind; actions = kind.effects(); sets = kind.store();
         images = labelled.images;
         counts = labelled.counts;
         policy = labelled.policy;
@@ -143,32 +138,15 @@ final class MoveImages {
         remember(images, from.sets[source], from.shapes[source], STARTS, number);
     }
 
-    /** Counts the states of a set from which no wait leads to a step. Where no time passes, there are none. */
-    long countStuck(int set, TimingShape shape) {
-        if (!shape.mayRest || set == EMPTY) {
-            return 0;
-        }
-        long stuck = recall(images, set, shape, STUCK);
-        if (stuck == UNKNOWN) {
-            FewStates few = smallSets.statesOf(set, shape);
-            stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets, sets.unlabel(set));
-            remember(images, set, shape, STUCK, stuck);
-        }
-        return stuck;
-    }
+/** Whether a set has such a state at rest. Where no time passes, there are none. */
+boolean any(SetKind.Rest wanted, int set, TimingShape shape) {
+ if (!shape.mayRest || set == EMPTY || (!shape.hasAnytime && wanted == SetKind.Rest.WITH_STEP)) { return false; }
+ int topic = !shape.hasAnytime || wanted == SetKind.Rest.STUCK ? STUCK : wanted == SetKind.Rest.ANY ? AT_REST : RESTING_WITH_STEP;
+ long answer = recall(images, set, shape, topic);
+ if (answer == UNKNOWN) { answer = kind.any(topic == STUCK ? SetKind.Rest.STUCK : wanted, set, shape) ? 1 : 0; remember(images, set, shape, topic, answer); }
+ return answer != 0; }
 
-    /** Counts the states of a set in which time passes and nothing ever falls due. */
-    long countAtRest(int set, TimingShape shape) {
-        if (!shape.mayRest || set == EMPTY || !shape.hasAnytime) {
-            return countStuck(set, shape);
-        }
-        FewStates few = smallSets.statesOf(set, shape);
-        return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets, sets.unlabel(set));
-    }
 
-    private Timing timing(int set, TimingShape shape) {
-        return actions.timing(sets.labelOf(set), shape);
-    }
 
     /** Returns a move's interned image, and above that its edges if those are known and few, or else 0. */
     private long rememberImage(StateSets from, int source, int effect, int image) {
@@ -184,29 +162,7 @@ final class MoveImages {
         return answer;
     }
 
-    private int computeImage(StateSets from, int source, int effect) {
-        int set = from.sets[source];
-        if (isIdentity(from.shapes[source], effect)) {
-            return set;
-        }
-        int ofFew = smallSets.image(set, from.shapes[source], effect);
-        if (ofFew != SmallSets.DECLINED) {
-            return ofFew;
-        }
-        ClockAction action = actions.action(sets.labelOf(set), from.shapes[source], effect);
-        if (action.guard == null) {
-            return EMPTY;
-        }
-        if (action.waits && from.moments[source] == EMPTY) {
-            from.moments[source] = action.timing.moments(sets, sets.unlabel(set));
-        }
-        int moments = action.waits ? from.moments[source] : sets.unlabel(set);
-        if (action.tests) {
-            return sets.meets(moments, action.restriction) ? UNIT : EMPTY;
-        }
-        int image = sets.project(moments, action.projection);
-        return image == EMPTY ? EMPTY : labelled.convert(image, action.normalisation);
-    }
+private int computeImage(StateSets from, int source, int effect) { return isIdentity(from.shapes[source], effect) ? from.sets[source] : kind.image(from, source, effect); }
 
     /** Returns 0 unless the source is counted. */
     private long edges(ShapeMemo memo, StateSets from, int source, int effect) {
@@ -221,15 +177,10 @@ final class MoveImages {
         return edges;
     }
 
-    private long computeEdges(int set, TimingShape shape, int effect) {
-        long edges = isIdentity(shape, effect) ? sets.size(set) : smallSets.edges(set, shape, effect);
-        return edges != SmallSets.DECLINED
-                ? edges
-                : actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
-    }
+private long computeEdges(int set, TimingShape shape, int effect) { return isIdentity(shape, effect) ? sets.size(set) : kind.edges(set, shape, effect); }
 
     private static int topicOf(int effect) {
-        return (effect + 1) << 1;
+        return (effect + 3) << 1;
     }
 
     private static boolean isIdentity(TimingShape shape, int effect) {

@@ -1,4 +1,5 @@
 package org.reachline.states.symbolic;
+import org.reachline.states.clocks.ClockSets;
 
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
@@ -10,7 +11,7 @@ import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.clocks.Box;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Projection;
 import org.reachline.states.clocks.WaitEffect;
@@ -26,8 +27,7 @@ public final class MovePreimages {
     public static final int EVERYTHING = UNIT;
 
     private final LabelledSets labelled;
-    private final ClockSets sets;
-    private final BackwardSets backward;
+    private final ClockSets sets; private final SourceFinder finder;
     private final Effects effects;
     private final List<TimingShape> shapes;
 
@@ -46,8 +46,7 @@ public final class MovePreimages {
         this.labelled = labelled;
         this.effects = effects;
         this.shapes = shapes;
-        sets = labelled.diagrams();
-        backward = sets.backward();
+        sets = labelled.store(); finder = labelled.kind.newSourceFinder();
     }
 
     /** The source's moves have been found. */
@@ -81,30 +80,25 @@ public final class MovePreimages {
         return sources(set, shape, effect, targets, delay, WaitEffect.ADDS);
     }
 
-    /** Does the same for targets that are {@link BackwardSets timed}. So is the result. */
+    /** Does the same for targets that are {@link ClockSets timed}. So is the result. */
     public int sources(int set, int shape, int effect, int targets, WaitEffect waits) {
         return sources(set, shape, effect, targets, Delay.ANY, waits);
     }
 
-    /** Does the same as if all the target's states had one time. The set is not empty. */
-    public int timedSources(int set, int shape, int effect, long time, WaitEffect waits) {
-        ClockAction action = actionOf(set, shape, effect);
-        return action.guard == null
-                ? EMPTY
-                : waitingFor(set, shape, action, backward.setOf(action.guard, time), Delay.ANY, waits);
-    }
+/** Does the same as if all the target's states had one time. The set is not empty. */
+public int timedSources(int set, int shape, int effect, long time, WaitEffect waits) { return finder.timedSources(set, shapes.get(shape - 1), effect, time, waits); }
 
     private int sources(int set, int shape, int effect, int targets, Delay delay, WaitEffect waits) {
         if (set == EMPTY || targets == EMPTY) {
             return EMPTY;
         }
         if (delay != Delay.ANY || !ClockSets.isInterned(set) || !ClockSets.isInterned(targets)) {
-            return computeSources(set, shape, effect, targets, delay, waits);
+            return finder.sources(set, shapes.get(shape - 1), effect, targets, delay, waits);
         }
         int question = waits == WaitEffect.ADDS ? effect : -effect;
         int sources = memo.get(set, targets, shape, question);
         if (sources == PreimageMemo.UNKNOWN) {
-            sources = sets.intern(computeSources(set, shape, effect, targets, delay, waits));
+            sources = sets.intern(finder.sources(set, shapes.get(shape - 1), effect, targets, delay, waits));
             memo.put(set, targets, shape, question, sources);
         }
         return sources;
@@ -115,95 +109,27 @@ public final class MovePreimages {
         memo.clear();
     }
 
-    private int computeSources(int set, int shape, int effect, int targets, Delay delay, WaitEffect waits) {
-        ClockAction action = actionOf(set, shape, effect);
-        if (action.guard == null) {
-            return EMPTY;
-        }
-        int goal = targets == EVERYTHING ? backward.setOf(action.guard) : momentsLeadingInto(targets, action);
-        return waitingFor(set, shape, action, goal, delay, waits);
-    }
 
-    private ClockAction actionOf(int set, int shape, int effect) {
-        return labelled.actions.action(sets.labelOf(set), shapes.get(shape - 1), effect);
-    }
 
-    /** Returns the states of a set that can wait until some of the moments of an action. */
-    private int waitingFor(int set, int shape, ClockAction action, int moments, Delay delay, WaitEffect waits) {
-        Timing timing = timingOf(set, shape);
-        int goal = timing.waits() && !action.waits
-                ? backward.preimage(moments, dropping(timing.positionOf[ClockLayout.ZERO], Interval.ALL))
-                : moments;
-        return reaching(set, goal, timing, delay, waits);
-    }
 
-    private int momentsLeadingInto(int targets, ClockAction action) {
-        int own = action.normalisation.joined();
-        ClockLayouts layouts = labelled.layouts();
-        int fitted = layouts.convert(sets.unlabel(targets), layouts.join(sets.labelOf(targets), own));
-        int images = undo(fitted, layouts.join(own, sets.labelOf(targets)));
-        return backward.preimage(undo(images, action.normalisation), action.projection);
-    }
 
-    private int undo(int set, ClockLayouts.Conversion conversion) {
-        int earlier = set;
-        for (int pass = conversion.passes().length - 1; pass >= 0; pass--) {
-            earlier = backward.preimage(earlier, conversion.passes()[pass]);
-        }
-        return earlier;
-    }
 
-    /** Returns the projection that drops one level, or none for -1. */
-    private Projection dropping(int level, Interval guard) {
-        Projection projection = level < 0 ? Projection.IDENTITY : sets.drop(guard, Projection.IDENTITY);
-        for (int above = 0; above < level; above++) {
-            projection = sets.keep(Interval.ALL, INFINITY, projection);
-        }
-        return projection;
-    }
 
-    private int reaching(int set, int goal, Timing timing, Delay delay) {
-        return reaching(set, goal, timing, delay, WaitEffect.ADDS);
-    }
 
-    private int reaching(int set, int goal, Timing timing, Delay delay, WaitEffect waits) {
-        int first = sets.project(sets.unlabel(set), timing.addZeros);
-        int reaching;
-        if (timing.rule == null || delay == Delay.NONE) {
-            reaching = delay == Delay.POSITIVE ? EMPTY : backward.intersection(goal, first);
-        } else {
-            reaching = backward.reaching(first, goal, timing.rule, timing.stops, delay == Delay.POSITIVE, waits);
-        }
-        return sets.label(backward.preimage(reaching, timing.addZeros), sets.labelOf(set));
-    }
 
     /** Is false if no state of a shape is {@link #atRest}. */
     public boolean mayRest(int shape) {
         return shapes.get(shape - 1).mayRest;
     }
 
-    /** Returns the states of a set, which is not empty, in which time passes and nothing ever falls due. */
-    public int atRest(int set, int shape) {
-        if (!mayRest(shape)) {
-            return EMPTY;
-        }
-        Timing timing = timingOf(set, shape);
-        Box stopped = timing.everything();
-        for (int position = 0; position < timing.stops.length; position++) {
-            stopped = stopped.meet(position, Interval.from(timing.stops[position]));
-        }
-        return timing.rule == null
-                ? set
-                : reaching(set, backward.intersection(backward.setOf(stopped), notDue(timing)), timing, Delay.ANY);
-    }
+/** Returns the states of a set, which is not empty, in which time passes and nothing ever falls due. */
+public int atRest(int set, int shape) { return mayRest(shape) ? finder.atRest(set, shapes.get(shape - 1)) : EMPTY; }
 
     /** Returns the states of an interned set, which is not empty, in which time can pass or all clocks have stopped. */
     public int waitingOrStopped(int set, int shape) {
         int states = memo.get(set, EMPTY, shape, 0);
         if (states == PreimageMemo.UNKNOWN) {
-            Timing timing = timingOf(set, shape);
-            int waiting = timing.waits() ? reaching(set, notDue(timing), timing, Delay.NONE) : EMPTY;
-            states = sets.intern(sets.union(waiting, stopped(set)));
+            states = sets.intern(sets.union(finder.notDue(set, shapes.get(shape - 1)), stopped(set)));
             memo.put(set, EMPTY, shape, 0, states);
         }
         return states;
@@ -211,9 +137,7 @@ public final class MovePreimages {
 
     /** Returns the states of a set, which is not empty, in which no time can pass, given that no urgent switch is open. */
     public int dueAtOnce(int set, int shape) {
-        Timing timing = timingOf(set, shape);
-        int patient = timing.waits() ? reaching(set, notDue(timing), timing, Delay.NONE) : atRest(set, shape);
-        return backward.difference(set, patient);
+        return sets.difference(set, finder.notDue(set, shapes.get(shape - 1)));
     }
 
     private int stopped(int set) {
@@ -221,45 +145,25 @@ public final class MovePreimages {
         Interval[] clocks = new Interval[layout.stops.length];
         Arrays.setAll(clocks, clock -> Interval.from(layout.stops[clock]));
         Box box = layout.boxOf(clocks);
-        return box == null ? EMPTY : backward.intersection(set, sets.label(backward.setOf(box), layout.id));
+        return box == null ? EMPTY : labelled.kind.restrict(set, box);
     }
 
     /** Returns the states that two sets of a marking have in common, whatever their layouts. Neither is empty. */
     public int common(int one, int other) {
-        return backward.intersection(labelled.fit(one, other), labelled.fit(other, one));
+        return sets.intersection(labelled.kind.fit(one, other), labelled.kind.fit(other, one));
     }
 
-    /** Returns the states of a set, which is not empty, each with a time. */
-    public int withTime(int set, long time) {
-        ClockLayout layout = labelled.layoutOf(set);
-        return backward.intersection(sets.label(backward.setOf(Box.all(layout.levelCount()), time), layout.id), set);
-    }
+/** Returns the states of a set, which is not empty, each with a time on which waits will have some effect. */
+public int withTime(int set, long time, WaitEffect waits) { return finder.withTime(set, time, waits); }
 
-    /** Returns the states of a timed set that have at least some time, without their times. */
-    public int lasting(int set, long time) {
-        if (set == EMPTY) {
-            return EMPTY;
-        }
-        return sets.project(set, dropping(1 + labelled.layoutOf(set).levelCount(), Interval.from(time)));
-    }
+/** Takes a timed set that was {@link ClockSets#addNew added}, and the fresh set. Returns the states whose times have grown, with all their times. */
+public int timedNews(int offered, int fresh) { return fresh == EMPTY ? EMPTY : finder.timedNews(offered, fresh); }
 
-    /** Returns the longest time in a timed set, or 0 if it is empty. */
-    public long longestTime(int set) {
-        if (set == EMPTY) {
-            return 0;
-        }
-        Projection onlyTimes = Projection.IDENTITY;
-        for (int level = labelled.layoutOf(set).levelCount(); level > 0; level--) {
-            onlyTimes = sets.drop(Interval.ALL, onlyTimes);
-        }
-        return sets.size(sets.project(sets.unlabel(set), onlyTimes)) - 1;
-    }
+/** Returns the states of a timed set that have at least some time, without their times. */
+public int lasting(int set, long time) { return set == EMPTY ? EMPTY : finder.lasting(set, time); }
 
-    private int notDue(Timing timing) {
-        return backward.earlier(backward.setOf(timing.everything()), requireNonNull(timing.rule));
-    }
+/** Returns the longest time in a timed set, or 0 if it is empty. */
+public long longestTime(int set) { return set == EMPTY ? 0 : finder.longestTime(set); }
 
-    private Timing timingOf(int set, int shape) {
-        return labelled.actions.timing(sets.labelOf(set), shapes.get(shape - 1));
-    }
+
 }

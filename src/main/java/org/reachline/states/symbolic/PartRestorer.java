@@ -38,8 +38,7 @@ public final class PartRestorer {
         codec = graph.codec();
 
         net = codec.nets().get(placed.configuration());
-        loader = new PartLoader(
-                graph.sets().diagrams(), graph.sets().layouts(), placed.part().sets());
+        DiagramKind kind = graph.sets().diagramKind(); loader = new PartLoader(kind.sets, kind.layouts, kind.conversions, placed.part().sets());
         timedPlaces = placed.timedPlaces();
         sameOrder = Arrays.equals(timedPlaces, inGraphOrder(timedPlaces));
     }

@@ -1,9 +1,10 @@
 package org.reachline.states.symbolic;
+import org.reachline.states.clocks.ClockSets;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 
 /**
  * Remembers the answers to recent questions of four ints, the first of which is not 0. Whole questions are compared. It starts

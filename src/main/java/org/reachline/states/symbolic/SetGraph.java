@@ -14,7 +14,7 @@ import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.clocks.Box;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -116,10 +116,7 @@ public final class SetGraph {
         long[] stops = Arrays.stream(places)
                 .mapToLong(codec.nets().get(state.configuration())::stop)
                 .toArray();
-        sink.accept(
-                codec.pack(state),
-                new SingleStates(sets)
-                        .setOf(stops, (_, clock) -> Math.min(state.clocks()[places[clock]], stops[clock]), 1));
+        long[] clocks = new long[places.length]; Arrays.setAll(clocks, clock -> Math.min(state.clocks()[places[clock]], stops[clock])); sink.accept(codec.pack(state), sets.kind.single(stops, clocks));
     }
 
     /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
@@ -219,7 +216,7 @@ public final class SetGraph {
     }
 
     public TargetClocks targetsOf(TimingShape shape, Effect effect) {
-        return sets.actions.targetsOf(shape, effect);
+        return sets.kind.effects().targetsOf(shape, effect);
     }
 
     /** Callers do not change the array. */
@@ -229,12 +226,12 @@ public final class SetGraph {
 
     /** Whether some states of a source have one in which time passes, and from which no wait leads to a step. */
     public boolean anyStuck(StateSets from, int source, int subset) {
-        return images.countStuck(subset, from.shapes[source]) > 0;
+        return images.any(SetKind.Rest.STUCK, subset, from.shapes[source]);
     }
 
     /** Whether they have one in which time passes and nothing ever falls due. */
     public boolean anyAtRest(StateSets from, int source, int subset) {
-        return images.countAtRest(subset, from.shapes[source]) > 0;
+        return images.any(SetKind.Rest.ANY, subset, from.shapes[source]);
     }
 
     /** Whether they have one that only switches leave, none of which is urgent. */
@@ -249,16 +246,12 @@ public final class SetGraph {
 
     /** Whether they have one at rest that is no deadlock. */
     boolean anyRestingWithEdge(StateSets from, int source, int subset) {
-        TimingShape shape = from.shapes[source];
-        return from.openSwitches[source] > 0
-                ? anyAtRest(from, source, subset)
-                : shape.hasAnytime && images.countAtRest(subset, shape) > images.countStuck(subset, shape);
+        return images.any(from.openSwitches[source] > 0 ? SetKind.Rest.ANY : SetKind.Rest.WITH_STEP, subset, from.shapes[source]);
     }
 
     /** Returns one of some states of a source that has a property. {@code anyHas} tells whether a subset has such a state. */
     public State pick(StateSets from, int source, int set, IntPredicate anyHas) {
-        long[] member = sets.diagrams().pick(set, anyHas);
-        long[] clocks = sets.layoutOf(set).clocksOf(Arrays.copyOfRange(member, 1, member.length));
+        long[] clocks = sets.kind.pick(set, anyHas);
         State state = codec.unpack(from.markings, source * from.words);
         int[] places = clockPlaces(state);
         for (int clock = 0; clock < clocks.length; clock++) {
@@ -279,7 +272,7 @@ public final class SetGraph {
         long[] clocks = Arrays.stream(clockPlaces(state))
                 .mapToLong(place -> state.clocks()[place])
                 .toArray();
-        return new SingleStates(sets).contains(set, clocks);
+        return sets.kind.contains(set, clocks);
     }
 
     /** Returns the part of a set with a state's marking that is that state. */
@@ -298,10 +291,9 @@ public final class SetGraph {
     /** Returns the part of a set with a state's marking in which each place's clock lies in an interval. */
     int within(int set, State state, IntFunction<Interval> bounds) {
         Interval[] clocks = Arrays.stream(clockPlaces(state)).mapToObj(bounds).toArray(Interval[]::new);
-        ClockSets diagrams = sets.diagrams();
+        
         Box box = sets.layoutOf(set).boxOf(clocks);
-        int member = box == null ? EMPTY : diagrams.restrict(diagrams.unlabel(set), box);
-        return diagrams.label(member, diagrams.labelOf(set));
+        return box == null ? EMPTY : sets.kind.restrict(set, box);
     }
 
     /** Returns the marked timed places, in the order of their clocks. */

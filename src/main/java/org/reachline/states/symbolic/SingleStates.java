@@ -9,32 +9,32 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.reachline.platform.concurrent.Interruption;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.SetMembers;
 import org.reachline.states.clocks.Sets;
 
 /**
- * Takes {@link LabelledSets} apart into single states, and makes them of such. A state is the values of its marking's
+ * Takes {@link LabelledSets} that are diagrams apart into single states, and makes them of such. A state is the values of its marking's
  * clocks, in their order. One thread uses it at a time.
  */
 public final class SingleStates {
     private static final int NO_LEADER = -1;
     private static final int CANDIDATES_PER_POLL = 64;
 
-    private final LabelledSets sets;
-    private final ClockSets diagrams;
+    private final ClockLayouts layouts;
+    private final DiagramSets diagrams;
     private final SetMembers members;
     private long[] member = {};
 
-    public SingleStates(LabelledSets sets) {
-        this.sets = sets;
-        diagrams = sets.diagrams();
+    public SingleStates(LabelledSets sets) { this(sets.diagrams(), sets.layouts()); }
+
+ SingleStates(DiagramSets diagrams, ClockLayouts layouts) { this.diagrams = diagrams; this.layouts = layouts;
         members = diagrams.members();
     }
 
     /** Whether all states of a set that is not empty pass a test. */
     public boolean allMatch(int set, Predicate<long[]> test) {
-        ClockLayout layout = sets.layoutOf(set);
+        ClockLayout layout = layouts.get(diagrams.labelOf(set));
         return members.allMatch(
                 diagrams.unlabel(set), layout.levelCount(), values -> test.test(layout.clocksOf(values)));
     }
@@ -46,12 +46,12 @@ public final class SingleStates {
         if (passed.isEmpty() || passed.size() == diagrams.size(set)) {
             return passed.isEmpty() ? Sets.EMPTY : set;
         }
-        return setOf(sets.layoutOf(set).stops, (state, clock) -> passed.get(state)[clock], passed.size());
+        return setOf(layouts.get(diagrams.labelOf(set)).stops, (state, clock) -> passed.get(state)[clock], passed.size());
     }
 
     /** The set is not empty. The array may be longer than the state. */
     public boolean contains(int set, long[] clocks) {
-        ClockLayout layout = sets.layoutOf(set);
+        ClockLayout layout = layouts.get(diagrams.labelOf(set));
         if (member.length < layout.levelCount()) {
             member = new long[layout.levelCount()];
         }
@@ -86,7 +86,7 @@ public final class SingleStates {
             levels[clock] = leader == NO_LEADER ? ClockLayout.ZERO : levelOfLeader[leader];
         }
         int set = build.applyAsInt(leaderOfLevel.toIntArray());
-        return diagrams.label(set, sets.layouts().of(stops, levels).id);
+        return diagrams.label(set, layouts.of(stops, levels).id);
     }
 
     /** Returns for each clock one that it equals until it stops, and that stops no sooner, unless it is always 0. */

@@ -7,7 +7,7 @@ import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Sets;
 
 /**
@@ -36,10 +36,10 @@ final class SmallSets {
     private static final long USUAL_HELD_VALUES = 1 << 21;
     private static final int MOST_TALLIES = 1 << 14;
 
-    private final ClockSets diagrams;
+    private final DiagramSets diagrams;
     private final SingleStates singles;
     private final Effects effects;
-    private final ClockEffects actions;
+    private final ClockEffects<?, ?> actions;
     private final Nets nets;
     private final MemoryAccount memory;
     /** By layout and shape. */
@@ -49,13 +49,7 @@ final class SmallSets {
 
     private long heldValues;
 
-    SmallSets(LabelledSets sets, Effects effects, ClockEffects actions, Nets nets, MemoryAccount memory) {
-        this.memory = memory;
-        this.effects = effects;
-        this.actions = actions;
-        this.nets = nets;
-        diagrams = sets.diagrams();
-        singles = new SingleStates(sets);
+    SmallSets(DiagramSets diagrams, SetKind.Setting setting, ClockEffects<?, ?> actions) { this.diagrams = diagrams; this.actions = actions; memory = setting.memory(); effects = setting.effects(); nets = setting.codec().nets(); singles = new SingleStates(diagrams, setting.layouts());
     }
 
     /** Is called when interned sets have moved. */

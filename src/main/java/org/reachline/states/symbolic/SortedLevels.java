@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.part.PartDiagrams;
 
 /**
@@ -27,9 +27,9 @@ public final class SortedLevels implements AutoCloseable {
     public SortedLevels(PartDiagrams original, MemoryPool pool) {
         this.original = original;
         memory = new MemoryAccount(pool);
-        ClockSets sets = new ClockSets(memory);
-        ClockLayouts layouts = new ClockLayouts(sets, new ClockPlans(memory), memory);
-        loader = new PartLoader(sets, layouts, original);
+        DiagramSets sets = new DiagramSets(memory);
+        ClockLayouts layouts = new ClockLayouts(new Instances<>(memory));
+        loader = new PartLoader(sets, layouts, new LayoutConversions(sets, layouts, new ClockPlans(memory), memory), original);
         copyOriginal = sorted.copierFrom(original);
         copyRewritten = sorted.copierFrom(new SetDiagrams(sets, layouts));
     }

@@ -16,7 +16,7 @@ import org.reachline.model.Switch;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.step.Nets;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
@@ -123,14 +123,14 @@ public final class StandstillFinder {
             if (search.isStandstill(state)) {
                 return Optional.of(state);
             }
-            rest = ClockSets.newOf(graph.sets().diagrams().addNew(movingLike(state, rest), rest));
+            rest = graph.sets().store().difference(rest, movingLike(state, rest));
         }
         return Optional.empty();
     }
 
     /** Returns a part of a set that holds one of its states, which was just found to move again, and no standstill. */
     private int movingLike(State state, int set) {
-        return search.pathToMovement(state, graph.sets().diagrams().size(set))
+        return search.pathToMovement(state, graph.sets().store().size(set))
                 .map(pathBounds::of)
                 .map(bounds -> graph.within(set, state, place -> bounds[place]))
                 .orElseGet(() -> graph.only(set, state));

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.states.clocks.Box;
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.MomentQuery;
 import org.reachline.states.clocks.Projection;
@@ -25,7 +25,7 @@ import org.reachline.states.clocks.WaitRule;
  * <p>Threads share it. Its queries are interned, so it does no harm if several make one at once.
  */
 final class Timing {
-    final int id;
+    
     final ClockLayout layout;
 
     /** The layout's level at each position, and the position of each level, or -1 for zeros that stay 0. */
@@ -62,8 +62,8 @@ final class Timing {
      * @param starters is null if no time passes
      * @param watched where moments are wanted though no starter is feasible. Each state's last moment always is.
      */
-    Timing(int id, ClockSets sets, ClockLayout layout, @Nullable List<Starter> starters, List<Window> watched) {
-        this.id = id;
+    Timing( DiagramSets sets, ClockLayout layout, @Nullable List<Starter> starters, List<Window> watched) {
+        
         this.layout = layout;
         positionOf = new int[layout.levelCount() + 1];
         Arrays.fill(positionOf, -1);
@@ -143,17 +143,17 @@ final class Timing {
         return fallingDue.size() < feasible.size();
     }
 
-    int moments(ClockSets sets, int set) {
+    int moments(DiagramSets sets, int set) {
         return rule == null ? set : sets.moments(sets.project(set, addZeros), rule);
     }
 
     /** Returns the question which states pass a moment in a guard. Time {@link #waits}. */
-    MomentQuery passing(ClockSets sets, Box guard) {
+    MomentQuery passing(DiagramSets sets, Box guard) {
         return sets.momentQuery(positionOf[ZERO], due, guard);
     }
 
     /** Counts the states of a set from which no wait leads to a step. Where no time passes, there are none. */
-    long countStuck(ClockSets sets, int set) {
+    long countStuck(DiagramSets sets, int set) {
         if (!mayStick || feasible.isEmpty() || set == EMPTY) {
             return mayStick ? sets.size(set) : 0;
         }
@@ -164,7 +164,7 @@ final class Timing {
     }
 
     /** Counts the states of a set in which time passes and nothing ever falls due. */
-    long countAtRest(ClockSets sets, int set) {
+    long countAtRest(DiagramSets sets, int set) {
         if (!hasAnytime()) {
             return countStuck(sets, set);
         }
@@ -177,7 +177,7 @@ final class Timing {
         return countEndless(sets, set, neverDue);
     }
 
-    private long countEndless(ClockSets sets, int set, MomentQuery query) {
+    private long countEndless(DiagramSets sets, int set, MomentQuery query) {
         long afterAllStops = Longs.max(layout.levelStops) + 1;
         return sets.count(set, query, new Interval(afterAllStops, afterAllStops));
     }

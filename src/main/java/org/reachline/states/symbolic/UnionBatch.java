@@ -1,9 +1,10 @@
 package org.reachline.states.symbolic;
+import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
 
-import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Prefetch;
 
 /**
@@ -36,16 +37,11 @@ public final class UnionBatch {
 
     public UnionBatch(LabelledSets labelled) {
         this.labelled = labelled;
-        sets = labelled.diagrams();
+        sets = labelled.store();
     }
 
-    /**
-     * Returns an interned set, or a ticket for one, that adds as much to {@code known} as some set does. If that must be copied anyway, it is
-     * united with the known one at once. That makes nodes only where something is new, which often is nowhere.
-     */
-    public int intern(int set, int known, int tag) {
-        return ClockSets.isInterned(set) ? set : putOff(known, set, tag);
-    }
+/** Returns an interned set, or a ticket for one, that adds as much to {@code known} as some set does. */
+public int intern(int set, int known, int tag) { int reduced = labelled.kind.reduce(set, known); return reduced != EMPTY ? reduced : putOff(known, set, tag); }
 
     /** Returns the interned union of an interned set or a ticket and a set that is not empty, or a ticket for it. */
     public int union(int one, int other, int tag) {
@@ -66,18 +62,18 @@ public final class UnionBatch {
     /** Computes the unions of all tickets, which are void afterwards. */
     public void finish(Results results) {
         sets.prefetch(ones, size);
-        labelled.prefetchFits(others, ones, size);
+        labelled.kind.prefetchFits(others, ones, size);
         for (int index = 0; index < size; index++) {
-            fitted[index] = ones[index] == EMPTY ? others[index] : labelled.fit(others[index], ones[index]);
+            fitted[index] = ones[index] == EMPTY ? others[index] : labelled.kind.fit(others[index], ones[index]);
         }
         for (int extra = 0; extra < extraCount; extra++) {
             int index = extraIndexes[extra];
-            int added = labelled.fit(extras[extra], fitted[index]);
-            fitted[index] = sets.union(labelled.fit(fitted[index], added), added);
+            int added = labelled.kind.fit(extras[extra], fitted[index]);
+            fitted[index] = sets.union(labelled.kind.fit(fitted[index], added), added);
             others[index] = fitted[index];
         }
         for (int index = 0; index < size; index++) {
-            int one = ones[index] == EMPTY ? EMPTY : labelled.fit(ones[index], fitted[index]);
+            int one = ones[index] == EMPTY ? EMPTY : labelled.kind.fit(ones[index], fitted[index]);
             pairs[index] = ClockSets.pair(one, fitted[index]);
         }
         sets.addAll(pairs, size, false);

@@ -81,7 +81,7 @@ class ClockSetShardsTest {
 
             for (StoreCursor cursor = new StoreCursor(shards.store, _ -> false); cursor.advance(); ) {
                 assertThat(sets.size(cursor.pending)).isEqualTo(sizes.remove());
-                ClockSets.collect(List.of(sets), shards.store, new Crew());
+                sets.collect(List.of(sets), shards.store, new Crew());
             }
         }
     }

@@ -79,7 +79,7 @@ class ClockSetsTest {
 
     @Test
     void aNodeLongerThanAPageMayBeMadeTwiceAmongShortOnes() {
-        ClockSets sets = new PlainSets(0).sets;
+        DiagramSets sets = new PlainSets(0).sets;
         int count = NodeStore.PAGE_WORDS;
         int even = sets.members().setOf((member, _) -> 2L * member, count, 1);
         int again = sets.members().setOf((member, _) -> 2L * member, count, 1);
@@ -249,8 +249,8 @@ class ClockSetsTest {
         forEachSeed(plain -> {
             Set<List<Long>> repeated = plain.vectors();
             PlainSets other = new PlainSets(0);
-            SetWriter writer = plain.sets.newWriter();
-            SetReader reader = other.sets.newReader();
+            NodeWriter writer = plain.sets.newWriter();
+            NodeReader reader = other.sets.newReader();
             int length = 0;
             for (Set<List<Long>> vectors : List.of(repeated, plain.vectors(), repeated)) {
                 NumberWriter out = new NumberWriter();
@@ -266,7 +266,7 @@ class ClockSetsTest {
                 other.assertMembers(other.sets.unlabel(read), vectors);
                 other.sets.intern(other.diagram(other.vectors()));
                 reader.internKnown();
-                ClockSets.collect(List.of(other.sets), reader, new Crew());
+                other.sets.collect(List.of(other.sets), reader, new Crew());
             }
             assertThat(length).isLessThanOrEqualTo(2);
         });
@@ -286,7 +286,7 @@ class ClockSetsTest {
                     plain.sets.intern(plain.diagram(plain.vectors()));
                     plain.sets.tidy();
                 }
-                ClockSets.collect(List.of(plain.sets), keep -> roots.replaceAll(keep::applyAsInt), new Crew());
+                plain.sets.collect(List.of(plain.sets), keep -> roots.replaceAll(keep::applyAsInt), new Crew());
 
                 assertThat(plain.sets.intern(
                                 plain.diagram(List.copyOf(expected.getFirst()).reversed())))

@@ -28,7 +28,7 @@ final class PlainSets {
     private static final int SEEDS = 300;
     private static final List<Long> BASES = List.of(0L, 0L, Sets.LARGEST_IN_LEAF - 3L, (1L << 31) - RANGE + 1);
 
-    final ClockSets sets = new ClockSets(new MemoryAccount(new MemoryPool(1 << 28)));
+    final DiagramSets sets = new DiagramSets(new MemoryAccount(new MemoryPool(1 << 28)));
     final SplittableRandom random;
     final int levels;
 
@@ -133,13 +133,13 @@ final class PlainSets {
     private int diagram(List<Long> vector) {
         NumberWriter out = new NumberWriter();
         for (long value : vector) {
-            out.write((value == 0 ? 1 : 2) << SetWriter.KIND_BITS | SetWriter.NODE);
+            out.write((value == 0 ? 1 : 2) << NodeWriter.KIND_BITS | NodeWriter.NODE);
             if (value > 0) {
                 out.write(value << 1 | 1);
             }
             out.write(1 << 1);
         }
-        out.write(Sets.UNIT << SetWriter.KIND_BITS | SetWriter.TERMINAL);
+        out.write(Sets.UNIT << NodeWriter.KIND_BITS | NodeWriter.TERMINAL);
         return sets.newReader().read(new NumberReader(out.toBytes()));
     }
 

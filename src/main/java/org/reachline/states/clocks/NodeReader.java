@@ -1,0 +1,82 @@
+package org.reachline.states.clocks;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
+import org.reachline.platform.store.NumberReader;
+
+/** Reads the sets that one {@link NodeWriter} wrote, in their order. They are not interned. */
+public final class NodeReader implements SetReader {
+    private final DiagramSets sets;
+    private final NodeStore store;
+    private final EntryStack stack;
+    private final IntArrayList known = new IntArrayList();
+    private int internedCount;
+
+    NodeReader(DiagramSets sets, NodeStore store, EntryStack stack) {
+        this.sets = sets;
+        this.store = store;
+        this.stack = stack;
+    }
+
+    @Override
+    public int readLabelled(NumberReader in, IntSupplier readLabel) {
+        long first = in.readLong();
+        if (first != (NodeWriter.LABELLED << NodeWriter.KIND_BITS | NodeWriter.TERMINAL)) {
+            return read(first, in);
+        }
+        int label = readLabel.getAsInt();
+        return remember(sets.label(read(in), label));
+    }
+
+    @Override
+    public void internKnown() {
+        for (; internedCount < known.size(); internedCount++) {
+            known.set(internedCount, sets.intern(known.getInt(internedCount)));
+        }
+    }
+
+    @Override
+    public void forget() {
+        known.clear();
+        internedCount = 0;
+    }
+
+    /** After {@link #internKnown}, it goes on after a collection in which it was a root. */
+    @Override
+    public void update(IntUnaryOperator keep) {
+        known.replaceAll(keep);
+    }
+
+    int read(NumberReader in) {
+        return read(in.readLong(), in);
+    }
+
+    private int read(long first, NumberReader in) {
+        int number = (int) (first >>> NodeWriter.KIND_BITS);
+        return switch ((int) first & (1 << NodeWriter.KIND_BITS) - 1) {
+            case NodeWriter.TERMINAL -> number;
+            case NodeWriter.INTERVAL -> Sets.leaf(number, number + in.readInt());
+            case NodeWriter.EARLIER -> known.getInt(known.size() - 1 - number);
+            default -> readNode(number, in);
+        };
+    }
+
+    private int readNode(int entries, NumberReader in) {
+        int base = stack.top;
+        long end = 0;
+        for (int index = 0; index < entries; index++) {
+            long shape = in.readLong();
+            end += shape >>> 1;
+            stack.append(base, end, (shape & 1) == 1 ? EMPTY : read(in));
+        }
+        return remember(store.make(stack, base));
+    }
+
+    private int remember(int set) {
+        known.add(set);
+        return set;
+    }
+}

@@ -20,7 +20,7 @@ import org.reachline.states.symbolic.MovePreimages;
  */
 abstract class BackwardPass extends GraphPass {
     final ClockSets clockSets;
-    
+
     private final LabelledSets sets;
     private final List<SetColumn> made = new ArrayList<>();
     private final SetColumn pending;
@@ -38,7 +38,6 @@ abstract class BackwardPass extends GraphPass {
         super(ground, filter);
         sets = ground.graph().sets();
         clockSets = sets.store();
-        
 
         pending = newColumn();
         own = passable == null ? new IntRing(markings.ownCount(), columns) : turnsOf(passable::has, ground);

@@ -52,9 +52,7 @@ final class SetQuestions {
                 StateColumn timed = sets.get(stays);
                 reduce(
                         states,
-                        marking -> clockSets.difference(states.get(marking), timed.get(marking)) == EMPTY
-                                ? 0
-                                : 1,
+                        marking -> clockSets.difference(states.get(marking), timed.get(marking)) == EMPTY ? 0 : 1,
                         Math::max);
             }
             case SetOrder.Longest(int stays, int subset) -> {

@@ -1,10 +1,10 @@
 package org.reachline.explore.backward;
-import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.Arrays;
+import org.reachline.states.clocks.ClockSets;
 
 /**
  * One owner's part of a set of states: for each own marking, a part of its visited set. Most sets have all or none of each
@@ -15,14 +15,15 @@ final class StateColumn {
     final MarkingBits present;
 
     private final OwnMarkings markings;
- private final ClockSets clockSets;
+    private final ClockSets clockSets;
 
     /** The states of those that it has only in part. It is empty until there is one. */
     private final SetColumn parts;
 
     /** It begins empty. */
     StateColumn(OwnMarkings markings, Columns columns) {
-        this.markings = markings; clockSets = columns.clockSets;
+        this.markings = markings;
+        clockSets = columns.clockSets;
         parts = new SetColumn(0, columns);
         present = new MarkingBits(markings.count, columns);
     }

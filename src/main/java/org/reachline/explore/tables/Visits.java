@@ -1,10 +1,10 @@
 package org.reachline.explore.tables;
-import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.explore.tables.MarkingStore.QUEUED;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.KeySearches;
 import org.reachline.states.symbolic.KeyTable;
@@ -41,8 +41,8 @@ public final class Visits {
     private final int[] known = new int[Prefetch.AT_ONCE];
     private final int[] offered = new int[Prefetch.AT_ONCE];
 
-/** By the index in {@link #fresh}, the visited set before the visit. */
-private final int[] earlier = new int[Prefetch.AT_ONCE];
+    /** By the index in {@link #fresh}, the visited set before the visit. */
+    private final int[] earlier = new int[Prefetch.AT_ONCE];
 
     Visits(MarkingStore store, SetGraph graph, StateCounts counts) {
         this.store = store;
@@ -116,11 +116,19 @@ private final int[] earlier = new int[Prefetch.AT_ONCE];
                 firstVisits.add(fresh.size);
             }
             if (offered[index] != EMPTY) {
-                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]); earlier[fresh.size] = queue.first(record); known[fresh.size] = known[index];
+                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]);
+                earlier[fresh.size] = queue.first(record);
+                known[fresh.size] = known[index];
                 fresh.add(queue.cells, record, offered[index]);
             }
         }
         ClockSets clockSets = sets.store();
- clockSets.prefetch(fresh.sets, fresh.size); for (int index = 0; index < fresh.size; index++) { counts.add( codec.configurationOf(fresh.markings, index * fresh.words), freshGroups[index], clockSets.gain(earlier[index], known[index], fresh.sets[index])); }
+        clockSets.prefetch(fresh.sets, fresh.size);
+        for (int index = 0; index < fresh.size; index++) {
+            counts.add(
+                    codec.configurationOf(fresh.markings, index * fresh.words),
+                    freshGroups[index],
+                    clockSets.gain(earlier[index], known[index], fresh.sets[index]));
+        }
     }
 }

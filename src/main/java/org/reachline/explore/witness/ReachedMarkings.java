@@ -30,14 +30,14 @@ final class ReachedMarkings implements ClockSets.Roots {
     private static final int EXPANSIONS_BEFORE_LAYERS = 32;
 
     private final LabelledSets sets;
-    
+
     private final RecordTable records;
     /** Takes the place of {@link #VISITED} for the markings that were expanded often. */
     private final Int2ObjectMap<VisitedLayers> layered = new Int2ObjectOpenHashMap<>();
 
     ReachedMarkings(SetGraph graph, MemoryAccount memory) {
         sets = graph.sets();
-        
+
         records = new RecordTable(FIELDS, memory);
     }
 

@@ -1,8 +1,9 @@
 package org.reachline.states.clocks;
-import java.util.List;
-import org.reachline.platform.concurrent.Crew;
-import java.util.function.IntUnaryOperator;
+
 import java.math.BigInteger;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.reachline.platform.concurrent.Crew;
 
 /**
  * A store of sets of clock values, of one kind: decision diagrams or unions of zones. A set is an {@code int}, and has a <i>label</i>, which
@@ -141,5 +142,4 @@ public interface ClockSets {
             updatePart(keep, 0, 1);
         }
     }
-
 }

@@ -1,12 +1,11 @@
 package org.reachline.states.clocks;
-import java.math.BigInteger;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.INFINITY;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
@@ -100,9 +99,6 @@ public final class DiagramSets implements ClockSets {
         }
         merger.merge(pairs, count, newMembersWanted);
     }
-
-
-
 
     public int project(int set, Projection projection) {
         cacheSize.countOperation();
@@ -245,7 +241,6 @@ public final class DiagramSets implements ClockSets {
         }
     }
 
-
     @Override
     public void prefetch(int[] sets, int count) {
         store.prefetch(sets, count);
@@ -284,8 +279,6 @@ public final class DiagramSets implements ClockSets {
         }
     }
 
-
-
     @Override
     public double garbage(long roots) {
         return old.garbage(store.old.usedWordsOfRange(), roots);
@@ -318,24 +311,37 @@ public final class DiagramSets implements ClockSets {
     }
 
     @Override
-    public BigInteger exactSize(int set) { return BigInteger.valueOf(size(set)); }
+    public BigInteger exactSize(int set) {
+        return BigInteger.valueOf(size(set));
+    }
 
     @Override
-    public long weight(int set) { return size(set); }
+    public long weight(int set) {
+        return size(set);
+    }
 
     @Override
-    public long gain(int known, int union, int fresh) { return size(fresh); }
+    public long gain(int known, int union, int fresh) {
+        return size(fresh);
+    }
 
     @Override
-    public int intersection(int set, int other) { return backward().intersection(set, other); }
+    public int intersection(int set, int other) {
+        return backward().intersection(set, other);
+    }
 
     @Override
-    public int difference(int set, int other) { return backward().difference(set, other); }
+    public int difference(int set, int other) {
+        return backward().difference(set, other);
+    }
 
     @Override
-    public boolean isAll(int part, int whole) { return part == whole; }
+    public boolean isAll(int part, int whole) {
+        return part == whole;
+    }
 
     @Override
-    public boolean hasCutTimes() { return backward().hasCutTimes(); }
-
+    public boolean hasCutTimes() {
+        return backward().hasCutTimes();
+    }
 }

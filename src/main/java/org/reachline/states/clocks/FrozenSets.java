@@ -11,5 +11,6 @@ public interface FrozenSets extends AutoCloseable {
     /** Is called for each collection. So the thawed sets that nothing else keeps are freed. */
     void forgetThawed();
 
-@Override void close();
+    @Override
+    void close();
 }

@@ -29,13 +29,15 @@ final class NodeFreezer implements SetFreezer {
     }
 
     @Override
-    public void shareWith(FrozenSets frozen) { FrozenNodes earlier = (FrozenNodes) frozen;
+    public void shareWith(FrozenSets frozen) {
+        FrozenNodes earlier = (FrozenNodes) frozen;
         written.ensureCapacity(earlier.thawed.size());
         earlier.thawed.int2IntEntrySet().fastForEach(node -> written.put(node.getIntValue(), node.getIntKey()));
     }
 
     @Override
-    public void copyFrom(FrozenSets old) { copied = (FrozenNodes) old;
+    public void copyFrom(FrozenSets old) {
+        copied = (FrozenNodes) old;
     }
 
     @Override

@@ -13,5 +13,4 @@ public interface SetFreezer {
 
     /** Returns what follows the earlier bytes. */
     byte[] toBytes();
-
 }

@@ -1,6 +1,7 @@
 package org.reachline.states.clocks;
-import org.reachline.platform.store.NumberReader;
+
 import java.util.function.IntSupplier;
+import org.reachline.platform.store.NumberReader;
 
 /** Reads the sets that one {@link SetWriter} wrote, in their order. They are not interned. After {@link #internKnown}, it goes on after a collection in which it was a root. */
 public interface SetReader extends ClockSets.Roots {
@@ -12,5 +13,4 @@ public interface SetReader extends ClockSets.Roots {
 
     /** Does the same if no later set will name a node that it has read. */
     void forget();
-
 }

@@ -1,6 +1,7 @@
 package org.reachline.states.clocks;
-import org.reachline.platform.store.NumberWriter;
+
 import java.util.function.IntConsumer;
+import org.reachline.platform.store.NumberWriter;
 
 /**
  * Writes {@link ClockSets} as numbers, for one {@link SetReader} that reads all of them in order. What was written before is named by a number.
@@ -18,5 +19,4 @@ public interface SetWriter {
 
     /** Writes the empty set or a labelled one. Labels differ between stores, so the caller writes them. */
     void writeLabelled(int set, NumberWriter out, IntConsumer writeLabel);
-
 }

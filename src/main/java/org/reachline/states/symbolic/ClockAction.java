@@ -46,7 +46,13 @@ final class ClockAction {
      */
     record Target(long[] stops, int[] sources, Effect.Kind kind) {}
 
-    ClockAction(DiagramSets sets, ClockLayouts layouts, LayoutConversions conversions, Timing timing, @Nullable Box guard, Target target) {
+    ClockAction(
+            DiagramSets sets,
+            ClockLayouts layouts,
+            LayoutConversions conversions,
+            Timing timing,
+            @Nullable Box guard,
+            Target target) {
         this.timing = timing;
         this.guard = guard;
         switches = target.kind() == Effect.Kind.SWITCH;

@@ -1,6 +1,4 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
-import org.jspecify.annotations.Nullable;
 
 import static org.reachline.states.clocks.Sets.INFINITY;
 
@@ -8,12 +6,13 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;
-import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -37,7 +36,8 @@ final class ClockEffects<T, A> {
     /** Stands for the effect in the key of a timing. */
     private static final int NO_EFFECT = 0;
 
-    private final ClockSets sets; private final Builder<T, A> builder;
+    private final ClockSets sets;
+    private final Builder<T, A> builder;
     private final ClockLayouts layouts;
     private final MarkingCodec codec;
     private final Effects effects;
@@ -57,24 +57,37 @@ final class ClockEffects<T, A> {
     /** One of those, whose source is a place or a level. */
     private record Clock(long stop, int source) {}
 
-/** Makes the timings and actions of one kind of set. They are immutable, since threads share them. */
-interface Builder<T, A> {
- /**
-  * @param starters is null if no time passes
-  * @param watched the windows in which switches lead elsewhere at each moment
-  */
- T newTiming(ClockLayout layout, @Nullable List<Timing.Starter> starters, List<Timing.Window> watched);
+    /** Makes the timings and actions of one kind of set. They are immutable, since threads share them. */
+    interface Builder<T, A> {
+        /** Returns how time passes under a layout.
+         *
+         * @param starters is null if no time passes
+         * @param watched the windows in which switches lead elsewhere at each moment
+         */
+        T newTiming(ClockLayout layout, @Nullable List<Timing.Starter> starters, List<Timing.Window> watched);
 
- A newAction(T timing, List<Timing.Window> guard, ClockAction.Target target);
+        A newAction(T timing, List<Timing.Window> guard, ClockAction.Target target);
 
- /** Reads what every use of an action will. See {@link Prefetch}. */
- int touch(A action);
-}
+        /** Reads what every use of an action will. See {@link Prefetch}. */
+        int touch(A action);
+    }
 
-ClockEffects(ClockSets sets, SetKind.Setting setting, Builder<T, A> builder, Instances<T> timings, Instances<A> actions) {
- this.sets = sets; this.builder = builder; this.timings = timings; this.actions = actions;
- layouts = setting.layouts(); codec = setting.codec(); effects = setting.effects(); memory = setting.memory();
- numbers = new KeyTable(KEY_WORDS, 1, memory); }
+    ClockEffects(
+            ClockSets sets,
+            SetKind.Setting setting,
+            Builder<T, A> builder,
+            Instances<T> timings,
+            Instances<A> actions) {
+        this.sets = sets;
+        this.builder = builder;
+        this.timings = timings;
+        this.actions = actions;
+        layouts = setting.layouts();
+        codec = setting.codec();
+        effects = setting.effects();
+        memory = setting.memory();
+        numbers = new KeyTable(KEY_WORDS, 1, memory);
+    }
 
     /** See {@link LabelledSets#forgetPlans}. */
     void forgetPlans() {
@@ -84,11 +97,18 @@ ClockEffects(ClockSets sets, SetKind.Setting setting, Builder<T, A> builder, Ins
         numbers = new KeyTable(KEY_WORDS, 1, memory);
     }
 
-T timing(int layout, TimingShape shape) { return timings.get(timingNumber(layout, shape)); }
+    T timing(int layout, TimingShape shape) {
+        return timings.get(timingNumber(layout, shape));
+    }
 
-private int timingNumber(int layout, TimingShape shape) { int timing = numbers.value(find(layout, shape.id, NO_EFFECT));
- if (timing == 0) { timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
- numbers.add(find(layout, shape.id, NO_EFFECT), key, 0, timing); } return timing; }
+    private int timingNumber(int layout, TimingShape shape) {
+        int timing = numbers.value(find(layout, shape.id, NO_EFFECT));
+        if (timing == 0) {
+            timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
+            numbers.add(find(layout, shape.id, NO_EFFECT), key, 0, timing);
+        }
+        return timing;
+    }
 
     A action(int layout, TimingShape shape, int effect) {
         int known = numbers.value(find(layout, shape.id, effect));
@@ -274,10 +294,11 @@ private int timingNumber(int layout, TimingShape shape) { int timing = numbers.v
         description.write((int) Math.min(high, INFINITY));
     }
 
-    private int internTiming(ClockLayout layout) { return timings.intern(description, _ -> newTiming(layout));
+    private int internTiming(ClockLayout layout) {
+        return timings.intern(description, _ -> newTiming(layout));
     }
 
-    private T newTiming( ClockLayout layout) {
+    private T newTiming(ClockLayout layout) {
         List<Timing.Starter> starters = new ArrayList<>();
         List<Timing.Window> watched = windowsAt(2);
         int first = 3 + WINDOW_WORDS * watched.size();
@@ -289,7 +310,8 @@ private int timingNumber(int layout, TimingShape shape) { int timing = numbers.v
         return builder.newTiming(layout, kind == INSTANT ? null : starters, watched);
     }
 
-    private int internAction(int timing, ClockLayout layout) { return actions.intern(description, _ -> newAction(timings.get(timing), layout));
+    private int internAction(int timing, ClockLayout layout) {
+        return actions.intern(description, _ -> newAction(timings.get(timing), layout));
     }
 
     private A newAction(T timing, ClockLayout layout) {

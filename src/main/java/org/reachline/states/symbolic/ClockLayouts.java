@@ -1,14 +1,17 @@
 package org.reachline.states.symbolic;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 
 /** Finds {@link ClockLayout}s. One thread uses it at a time, and its siblings find the same. */
 public final class ClockLayouts {
- private final Instances<ClockLayout> layouts;
- private final InstanceKey key = new InstanceKey();
+    private final Instances<ClockLayout> layouts;
+    private final InstanceKey key = new InstanceKey();
 
- ClockLayouts(Instances<ClockLayout> layouts) { this.layouts = layouts; }
+    ClockLayouts(Instances<ClockLayout> layouts) {
+        this.layouts = layouts;
+    }
 
     public ClockLayout get(int id) {
         return layouts.get(id);
@@ -40,8 +43,8 @@ public final class ClockLayouts {
         return of(stops, levels);
     }
 
-/** Returns the coarsest layout that can hold the sets of two layouts of a marking. Its levels are in the order of their first clocks. */
-ClockLayout refinement(ClockLayout one, ClockLayout other) {
+    /** Returns the coarsest layout that can hold the sets of two layouts of a marking. Its levels are in the order of their first clocks. */
+    ClockLayout refinement(ClockLayout one, ClockLayout other) {
         LongArrayList pairs = LongArrayList.of(0);
         int[] levels = new int[one.levels.length];
         for (int clock = 0; clock < levels.length; clock++) {
@@ -53,5 +56,4 @@ ClockLayout refinement(ClockLayout one, ClockLayout other) {
         }
         return of(one.stops, levels);
     }
-
 }

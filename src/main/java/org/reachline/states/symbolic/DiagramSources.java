@@ -1,32 +1,43 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.DiagramSets;
-import org.reachline.states.clocks.WaitEffect;
-import org.reachline.states.clocks.Interval;
-import static org.reachline.states.clocks.Sets.INFINITY;
-import org.reachline.states.clocks.Projection;
-import org.reachline.states.clocks.Box;
+
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
-import org.reachline.states.clocks.BackwardSets;
+import static org.reachline.states.clocks.Sets.INFINITY;
 
+import org.reachline.states.clocks.BackwardSets;
+import org.reachline.states.clocks.Box;
+import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.Interval;
+import org.reachline.states.clocks.Projection;
+import org.reachline.states.clocks.WaitEffect;
 import org.reachline.states.symbolic.MovePreimages.Delay;
 
 /** Steps back on diagrams: it undoes a move's projections, and then finds the states that can wait until those moments. */
 final class DiagramSources implements SourceFinder {
- private final DiagramKind kind; private final DiagramSets sets; private final BackwardSets backward;
+    private final DiagramKind kind;
+    private final DiagramSets sets;
+    private final BackwardSets backward;
 
- DiagramSources(DiagramKind kind) { this.kind = kind; sets = kind.sets; backward = sets.backward(); }
+    DiagramSources(DiagramKind kind) {
+        this.kind = kind;
+        sets = kind.sets;
+        backward = sets.backward();
+    }
 
-@Override public int sources(int set, TimingShape shape, int effect, int targets, Delay delay, WaitEffect waits){
+    @Override
+    public int sources(int set, TimingShape shape, int effect, int targets, Delay delay, WaitEffect waits) {
         ClockAction action = actionOf(set, shape, effect);
         if (action.guard == null) {
             return EMPTY;
         }
-        int goal = targets == MovePreimages.EVERYTHING ? backward.setOf(action.guard) : momentsLeadingInto(targets, action);
+        int goal = targets == MovePreimages.EVERYTHING
+                ? backward.setOf(action.guard)
+                : momentsLeadingInto(targets, action);
         return waitingFor(set, shape, action, goal, delay, waits);
     }
 
-@Override public int timedSources(int set, TimingShape shape, int effect, long time, WaitEffect waits){
+    @Override
+    public int timedSources(int set, TimingShape shape, int effect, long time, WaitEffect waits) {
         ClockAction action = actionOf(set, shape, effect);
         return action.guard == null
                 ? EMPTY
@@ -86,8 +97,9 @@ final class DiagramSources implements SourceFinder {
         return sets.label(backward.preimage(reaching, timing.addZeros), sets.labelOf(set));
     }
 
-@Override public int atRest(int set, TimingShape shape){
-        
+    @Override
+    public int atRest(int set, TimingShape shape) {
+
         Timing timing = timingOf(set, shape);
         Box stopped = timing.everything();
         for (int position = 0; position < timing.stops.length; position++) {
@@ -98,27 +110,37 @@ final class DiagramSources implements SourceFinder {
                 : reaching(set, backward.intersection(backward.setOf(stopped), notDue(timing)), timing, Delay.ANY);
     }
 
-@Override public int notDue(int set, TimingShape shape) { Timing timing = timingOf(set, shape);
- return timing.waits() ? reaching(set, notDue(timing), timing, Delay.NONE) : shape.mayRest ? set : EMPTY; }
+    @Override
+    public int notDue(int set, TimingShape shape) {
+        Timing timing = timingOf(set, shape);
+        return timing.waits() ? reaching(set, notDue(timing), timing, Delay.NONE) : shape.mayRest ? set : EMPTY;
+    }
 
     private int notDue(Timing timing) {
         return backward.earlier(backward.setOf(timing.everything()), requireNonNull(timing.rule));
     }
 
-@Override public int withTime(int set, long time, WaitEffect waits){
+    @Override
+    public int withTime(int set, long time, WaitEffect waits) {
         ClockLayout layout = kind.layouts.get(sets.labelOf(set));
         return backward.intersection(sets.label(backward.setOf(Box.all(layout.levelCount()), time), layout.id), set);
     }
 
-@Override public int timedNews(int offered, int fresh) { return backward.intersection(offered, lasting(fresh, 0)); }
-
-@Override public int lasting(int set, long time){
-        
-        return sets.project(set, dropping(1 + kind.layouts.get(sets.labelOf(set)).levelCount(), Interval.from(time)));
+    @Override
+    public int timedNews(int offered, int fresh) {
+        return backward.intersection(offered, lasting(fresh, 0));
     }
 
-@Override public long longestTime(int set){
-        
+    @Override
+    public int lasting(int set, long time) {
+
+        return sets.project(
+                set, dropping(1 + kind.layouts.get(sets.labelOf(set)).levelCount(), Interval.from(time)));
+    }
+
+    @Override
+    public long longestTime(int set) {
+
         Projection onlyTimes = Projection.IDENTITY;
         for (int level = kind.layouts.get(sets.labelOf(set)).levelCount(); level > 0; level--) {
             onlyTimes = sets.drop(Interval.ALL, onlyTimes);
@@ -129,5 +151,4 @@ final class DiagramSources implements SourceFinder {
     private Timing timingOf(int set, TimingShape shape) {
         return kind.actions.timing(sets.labelOf(set), shape);
     }
-
 }

@@ -1,14 +1,13 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.clocks.Sets.UNIT;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -51,7 +50,10 @@ public final class LabelledSets {
     LabelledSets(MarkingCodec codec, Effects effects, @Nullable LabelledSets first, MemoryAccount memory) {
         this.memory = memory;
         family = first == null ? new Family(new Instances<>(memory), new ArrayList<>(), new Crew()) : first.family;
-        layouts = new ClockLayouts(family.layouts()); SetKind.Setting setting = new SetKind.Setting(codec, effects, layouts, memory); kind = first == null ? new DiagramKind(setting) : first.kind.newSibling(setting); sets = kind.store();
+        layouts = new ClockLayouts(family.layouts());
+        SetKind.Setting setting = new SetKind.Setting(codec, effects, layouts, memory);
+        kind = first == null ? new DiagramKind(setting) : first.kind.newSibling(setting);
+        sets = kind.store();
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);
         pairs = new PairMemo(memory);
@@ -75,14 +77,22 @@ public final class LabelledSets {
         policy.tellingMisses = misses;
     }
 
-    public ClockSets store() { return sets; }
+    public ClockSets store() {
+        return sets;
+    }
 
-public boolean areDiagrams() { return kind instanceof DiagramKind; }
+    public boolean areDiagrams() {
+        return kind instanceof DiagramKind;
+    }
 
-/** They {@link #areDiagrams}. */
-public DiagramSets diagrams() { return diagramKind().sets; }
+    /** They {@link #areDiagrams}. */
+    public DiagramSets diagrams() {
+        return diagramKind().sets;
+    }
 
-DiagramKind diagramKind() { return (DiagramKind) kind; }
+    DiagramKind diagramKind() {
+        return (DiagramKind) kind;
+    }
 
     public ClockLayouts layouts() {
         return layouts;
@@ -281,7 +291,4 @@ DiagramKind diagramKind() { return (DiagramKind) kind; }
     ClockLayout layoutOf(int set) {
         return layouts.get(sets.labelOf(set));
     }
-
-
-
 }

@@ -4,13 +4,10 @@ import static org.reachline.states.clocks.Sets.INFINITY;
 import static org.reachline.states.symbolic.ClockLayout.ZERO;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.platform.store.NumberReader;
-import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Prefetch;
@@ -35,15 +32,12 @@ final class LayoutConversions {
     /** A level on its way into another layout: where its values come from, and its stop, or 0 if it is to go. */
     private record Level(int source, long stop) {}
 
-    LayoutConversions(DiagramSets sets, ClockLayouts layouts, ClockPlans plans, MemoryAccount memory) { this.layouts = layouts;
+    LayoutConversions(DiagramSets sets, ClockLayouts layouts, ClockPlans plans, MemoryAccount memory) {
+        this.layouts = layouts;
         this.sets = sets;
         this.memory = memory;
         this.plans = plans;
     }
-
-
-
-
 
     /**
      * Returns the way from a layout into the coarsest that can hold both its sets and those of another layout of the
@@ -91,7 +85,6 @@ final class LayoutConversions {
         }
         return converted;
     }
-
 
     /** There is one pass for each level that is copied further down, and then one that drops, caps and adds zeros. */
     private Projection[] passes(ClockLayout from, ClockLayout to) {

@@ -1,12 +1,10 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.clocks.Sets.UNIT;
 import static org.reachline.states.symbolic.ShapeMemo.NUMBER;
 import static org.reachline.states.symbolic.ShapeMemo.UNKNOWN;
 
-import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
 
 /**
@@ -16,11 +14,15 @@ import org.reachline.states.clocks.Prefetch;
 final class MoveImages {
     // Topics that no effect has.
     private static final int STUCK = NUMBER;
-    private static final int STARTS = 2 | NUMBER; private static final int AT_REST = 4 | NUMBER; private static final int RESTING_WITH_STEP = 6 | NUMBER;
+    private static final int STARTS = 2 | NUMBER;
+    private static final int AT_REST = 4 | NUMBER;
+    private static final int RESTING_WITH_STEP = 6 | NUMBER;
 
     private static final long MOST_EDGES_BESIDE_IMAGE = (1 << (ShapeMemo.ANSWER_BITS - ShapeMemo.SET_BITS)) - 1;
 
-    private final SetKind kind; private final ClockSets sets; private final ClockEffects<?, ?> actions;
+    private final SetKind kind;
+    private final ClockSets sets;
+    private final ClockEffects<?, ?> actions;
     private final ShapeMemo images;
     private final ShapeMemo counts;
     private final MemoPolicy policy;
@@ -30,7 +32,9 @@ final class MoveImages {
     private int computed;
 
     MoveImages(LabelledSets labelled) {
-        kind = labelled.kind; actions = kind.effects(); sets = kind.store();
+        kind = labelled.kind;
+        actions = kind.effects();
+        sets = kind.store();
         images = labelled.images;
         counts = labelled.counts;
         policy = labelled.policy;
@@ -138,15 +142,21 @@ final class MoveImages {
         remember(images, from.sets[source], from.shapes[source], STARTS, number);
     }
 
-/** Whether a set has such a state at rest. Where no time passes, there are none. */
-boolean any(SetKind.Rest wanted, int set, TimingShape shape) {
- if (!shape.mayRest || set == EMPTY || (!shape.hasAnytime && wanted == SetKind.Rest.WITH_STEP)) { return false; }
- int topic = !shape.hasAnytime || wanted == SetKind.Rest.STUCK ? STUCK : wanted == SetKind.Rest.ANY ? AT_REST : RESTING_WITH_STEP;
- long answer = recall(images, set, shape, topic);
- if (answer == UNKNOWN) { answer = kind.any(topic == STUCK ? SetKind.Rest.STUCK : wanted, set, shape) ? 1 : 0; remember(images, set, shape, topic, answer); }
- return answer != 0; }
-
-
+    /** Whether a set has such a state at rest. Where no time passes, there are none. */
+    boolean any(SetKind.Rest wanted, int set, TimingShape shape) {
+        if (!shape.mayRest || set == EMPTY || (!shape.hasAnytime && wanted == SetKind.Rest.WITH_STEP)) {
+            return false;
+        }
+        int topic = !shape.hasAnytime || wanted == SetKind.Rest.STUCK
+                ? STUCK
+                : wanted == SetKind.Rest.ANY ? AT_REST : RESTING_WITH_STEP;
+        long answer = recall(images, set, shape, topic);
+        if (answer == UNKNOWN) {
+            answer = kind.any(topic == STUCK ? SetKind.Rest.STUCK : wanted, set, shape) ? 1 : 0;
+            remember(images, set, shape, topic, answer);
+        }
+        return answer != 0;
+    }
 
     /** Returns a move's interned image, and above that its edges if those are known and few, or else 0. */
     private long rememberImage(StateSets from, int source, int effect, int image) {
@@ -162,7 +172,9 @@ boolean any(SetKind.Rest wanted, int set, TimingShape shape) {
         return answer;
     }
 
-private int computeImage(StateSets from, int source, int effect) { return isIdentity(from.shapes[source], effect) ? from.sets[source] : kind.image(from, source, effect); }
+    private int computeImage(StateSets from, int source, int effect) {
+        return isIdentity(from.shapes[source], effect) ? from.sets[source] : kind.image(from, source, effect);
+    }
 
     /** Returns 0 unless the source is counted. */
     private long edges(ShapeMemo memo, StateSets from, int source, int effect) {
@@ -177,7 +189,9 @@ private int computeImage(StateSets from, int source, int effect) { return isIden
         return edges;
     }
 
-private long computeEdges(int set, TimingShape shape, int effect) { return isIdentity(shape, effect) ? sets.size(set) : kind.edges(set, shape, effect); }
+    private long computeEdges(int set, TimingShape shape, int effect) {
+        return isIdentity(shape, effect) ? sets.size(set) : kind.edges(set, shape, effect);
+    }
 
     private static int topicOf(int effect) {
         return (effect + 3) << 1;

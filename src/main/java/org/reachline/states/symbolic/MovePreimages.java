@@ -1,19 +1,14 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
 
-import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.clocks.Sets.INFINITY;
 import static org.reachline.states.clocks.Sets.UNIT;
 
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.clocks.Box;
-import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
-import org.reachline.states.clocks.Projection;
 import org.reachline.states.clocks.WaitEffect;
 
 /**
@@ -27,7 +22,8 @@ public final class MovePreimages {
     public static final int EVERYTHING = UNIT;
 
     private final LabelledSets labelled;
-    private final ClockSets sets; private final SourceFinder finder;
+    private final ClockSets sets;
+    private final SourceFinder finder;
     private final Effects effects;
     private final List<TimingShape> shapes;
 
@@ -46,7 +42,8 @@ public final class MovePreimages {
         this.labelled = labelled;
         this.effects = effects;
         this.shapes = shapes;
-        sets = labelled.store(); finder = labelled.kind.newSourceFinder();
+        sets = labelled.store();
+        finder = labelled.kind.newSourceFinder();
     }
 
     /** The source's moves have been found. */
@@ -85,8 +82,10 @@ public final class MovePreimages {
         return sources(set, shape, effect, targets, Delay.ANY, waits);
     }
 
-/** Does the same as if all the target's states had one time. The set is not empty. */
-public int timedSources(int set, int shape, int effect, long time, WaitEffect waits) { return finder.timedSources(set, shapes.get(shape - 1), effect, time, waits); }
+    /** Does the same as if all the target's states had one time. The set is not empty. */
+    public int timedSources(int set, int shape, int effect, long time, WaitEffect waits) {
+        return finder.timedSources(set, shapes.get(shape - 1), effect, time, waits);
+    }
 
     private int sources(int set, int shape, int effect, int targets, Delay delay, WaitEffect waits) {
         if (set == EMPTY || targets == EMPTY) {
@@ -109,21 +108,15 @@ public int timedSources(int set, int shape, int effect, long time, WaitEffect wa
         memo.clear();
     }
 
-
-
-
-
-
-
-
-
     /** Is false if no state of a shape is {@link #atRest}. */
     public boolean mayRest(int shape) {
         return shapes.get(shape - 1).mayRest;
     }
 
-/** Returns the states of a set, which is not empty, in which time passes and nothing ever falls due. */
-public int atRest(int set, int shape) { return mayRest(shape) ? finder.atRest(set, shapes.get(shape - 1)) : EMPTY; }
+    /** Returns the states of a set, which is not empty, in which time passes and nothing ever falls due. */
+    public int atRest(int set, int shape) {
+        return mayRest(shape) ? finder.atRest(set, shapes.get(shape - 1)) : EMPTY;
+    }
 
     /** Returns the states of an interned set, which is not empty, in which time can pass or all clocks have stopped. */
     public int waitingOrStopped(int set, int shape) {
@@ -153,17 +146,23 @@ public int atRest(int set, int shape) { return mayRest(shape) ? finder.atRest(se
         return sets.intersection(labelled.kind.fit(one, other), labelled.kind.fit(other, one));
     }
 
-/** Returns the states of a set, which is not empty, each with a time on which waits will have some effect. */
-public int withTime(int set, long time, WaitEffect waits) { return finder.withTime(set, time, waits); }
+    /** Returns the states of a set, which is not empty, each with a time on which waits will have some effect. */
+    public int withTime(int set, long time, WaitEffect waits) {
+        return finder.withTime(set, time, waits);
+    }
 
-/** Takes a timed set that was {@link ClockSets#addNew added}, and the fresh set. Returns the states whose times have grown, with all their times. */
-public int timedNews(int offered, int fresh) { return fresh == EMPTY ? EMPTY : finder.timedNews(offered, fresh); }
+    /** Takes a timed set that was {@link ClockSets#addNew added}, and the fresh set. Returns the states whose times have grown, with all their times. */
+    public int timedNews(int offered, int fresh) {
+        return fresh == EMPTY ? EMPTY : finder.timedNews(offered, fresh);
+    }
 
-/** Returns the states of a timed set that have at least some time, without their times. */
-public int lasting(int set, long time) { return set == EMPTY ? EMPTY : finder.lasting(set, time); }
+    /** Returns the states of a timed set that have at least some time, without their times. */
+    public int lasting(int set, long time) {
+        return set == EMPTY ? EMPTY : finder.lasting(set, time);
+    }
 
-/** Returns the longest time in a timed set, or 0 if it is empty. */
-public long longestTime(int set) { return set == EMPTY ? 0 : finder.longestTime(set); }
-
-
+    /** Returns the longest time in a timed set, or 0 if it is empty. */
+    public long longestTime(int set) {
+        return set == EMPTY ? 0 : finder.longestTime(set);
+    }
 }

@@ -8,13 +8,17 @@ import org.reachline.states.part.PartDiagrams;
 /** Builds the sets of one part in a store of sets, each node once. It is of no use after a collection. */
 final class PartLoader {
     private final DiagramSets sets;
-    private final ClockLayouts layouts; private final LayoutConversions conversions;
+    private final ClockLayouts layouts;
+    private final LayoutConversions conversions;
     private final PartDiagrams part;
 
     /** The interned copy of each of the part's nodes, or the empty set. */
     private final int[] copies;
 
-    PartLoader(DiagramSets sets, ClockLayouts layouts, LayoutConversions conversions, PartDiagrams part) { this.sets = sets; this.layouts = layouts; this.conversions = conversions;
+    PartLoader(DiagramSets sets, ClockLayouts layouts, LayoutConversions conversions, PartDiagrams part) {
+        this.sets = sets;
+        this.layouts = layouts;
+        this.conversions = conversions;
         this.part = part;
         copies = new int[part.nodeLimit()];
         copies[ClockDiagrams.END] = Sets.UNIT;
@@ -28,7 +32,8 @@ final class PartLoader {
      * @param apart a number for each, so that clocks with different ones get different levels
      */
     int load(int set, long[] stops, int[] levels, int[] apart) {
-        LayoutConversions.Conversion conversion = conversions.join(layouts.of(stops, levels).id, layouts.of(stops, apart).id);
+        LayoutConversions.Conversion conversion =
+                conversions.join(layouts.of(stops, levels).id, layouts.of(stops, apart).id);
         int loaded =
                 sets.intern(sets.label(conversions.convert(copyOf(part.rootOf(set)), conversion), conversion.joined()));
         sets.tidy();

@@ -38,7 +38,9 @@ public final class PartRestorer {
         codec = graph.codec();
 
         net = codec.nets().get(placed.configuration());
-        DiagramKind kind = graph.sets().diagramKind(); loader = new PartLoader(kind.sets, kind.layouts, kind.conversions, placed.part().sets());
+        DiagramKind kind = graph.sets().diagramKind();
+        loader = new PartLoader(
+                kind.sets, kind.layouts, kind.conversions, placed.part().sets());
         timedPlaces = placed.timedPlaces();
         sameOrder = Arrays.equals(timedPlaces, inGraphOrder(timedPlaces));
     }

@@ -1,10 +1,9 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.ClockSets;
 
 /**
  * Remembers the answers to recent questions of four ints, the first of which is not 0. Whole questions are compared. It starts

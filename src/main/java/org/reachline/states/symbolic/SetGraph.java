@@ -14,7 +14,6 @@ import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.clocks.Box;
-import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -116,7 +115,9 @@ public final class SetGraph {
         long[] stops = Arrays.stream(places)
                 .mapToLong(codec.nets().get(state.configuration())::stop)
                 .toArray();
-        long[] clocks = new long[places.length]; Arrays.setAll(clocks, clock -> Math.min(state.clocks()[places[clock]], stops[clock])); sink.accept(codec.pack(state), sets.kind.single(stops, clocks));
+        long[] clocks = new long[places.length];
+        Arrays.setAll(clocks, clock -> Math.min(state.clocks()[places[clock]], stops[clock]));
+        sink.accept(codec.pack(state), sets.kind.single(stops, clocks));
     }
 
     /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
@@ -246,7 +247,8 @@ public final class SetGraph {
 
     /** Whether they have one at rest that is no deadlock. */
     boolean anyRestingWithEdge(StateSets from, int source, int subset) {
-        return images.any(from.openSwitches[source] > 0 ? SetKind.Rest.ANY : SetKind.Rest.WITH_STEP, subset, from.shapes[source]);
+        return images.any(
+                from.openSwitches[source] > 0 ? SetKind.Rest.ANY : SetKind.Rest.WITH_STEP, subset, from.shapes[source]);
     }
 
     /** Returns one of some states of a source that has a property. {@code anyHas} tells whether a subset has such a state. */
@@ -291,7 +293,7 @@ public final class SetGraph {
     /** Returns the part of a set with a state's marking in which each place's clock lies in an interval. */
     int within(int set, State state, IntFunction<Interval> bounds) {
         Interval[] clocks = Arrays.stream(clockPlaces(state)).mapToObj(bounds).toArray(Interval[]::new);
-        
+
         Box box = sets.layoutOf(set).boxOf(clocks);
         return box == null ? EMPTY : sets.kind.restrict(set, box);
     }

@@ -1,10 +1,9 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.HashSlots;
 import org.reachline.states.clocks.Prefetch;
 

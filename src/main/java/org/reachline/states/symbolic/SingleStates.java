@@ -26,9 +26,13 @@ public final class SingleStates {
     private final SetMembers members;
     private long[] member = {};
 
-    public SingleStates(LabelledSets sets) { this(sets.diagrams(), sets.layouts()); }
+    public SingleStates(LabelledSets sets) {
+        this(sets.diagrams(), sets.layouts());
+    }
 
- SingleStates(DiagramSets diagrams, ClockLayouts layouts) { this.diagrams = diagrams; this.layouts = layouts;
+    SingleStates(DiagramSets diagrams, ClockLayouts layouts) {
+        this.diagrams = diagrams;
+        this.layouts = layouts;
         members = diagrams.members();
     }
 
@@ -46,7 +50,8 @@ public final class SingleStates {
         if (passed.isEmpty() || passed.size() == diagrams.size(set)) {
             return passed.isEmpty() ? Sets.EMPTY : set;
         }
-        return setOf(layouts.get(diagrams.labelOf(set)).stops, (state, clock) -> passed.get(state)[clock], passed.size());
+        return setOf(
+                layouts.get(diagrams.labelOf(set)).stops, (state, clock) -> passed.get(state)[clock], passed.size());
     }
 
     /** The set is not empty. The array may be longer than the state. */

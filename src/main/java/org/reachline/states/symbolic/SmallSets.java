@@ -49,7 +49,13 @@ final class SmallSets {
 
     private long heldValues;
 
-    SmallSets(DiagramSets diagrams, SetKind.Setting setting, ClockEffects<?, ?> actions) { this.diagrams = diagrams; this.actions = actions; memory = setting.memory(); effects = setting.effects(); nets = setting.codec().nets(); singles = new SingleStates(diagrams, setting.layouts());
+    SmallSets(DiagramSets diagrams, SetKind.Setting setting, ClockEffects<?, ?> actions) {
+        this.diagrams = diagrams;
+        this.actions = actions;
+        memory = setting.memory();
+        effects = setting.effects();
+        nets = setting.codec().nets();
+        singles = new SingleStates(diagrams, setting.layouts());
     }
 
     /** Is called when interned sets have moved. */

@@ -29,7 +29,8 @@ public final class SortedLevels implements AutoCloseable {
         memory = new MemoryAccount(pool);
         DiagramSets sets = new DiagramSets(memory);
         ClockLayouts layouts = new ClockLayouts(new Instances<>(memory));
-        loader = new PartLoader(sets, layouts, new LayoutConversions(sets, layouts, new ClockPlans(memory), memory), original);
+        loader = new PartLoader(
+                sets, layouts, new LayoutConversions(sets, layouts, new ClockPlans(memory), memory), original);
         copyOriginal = sorted.copierFrom(original);
         copyRewritten = sorted.copierFrom(new SetDiagrams(sets, layouts));
     }

@@ -1,4 +1,5 @@
 package org.reachline.states.symbolic;
+
 import org.reachline.states.clocks.WaitEffect;
 
 /**
@@ -6,21 +7,21 @@ import org.reachline.states.clocks.WaitEffect;
  * the same layout. No set that it is given is empty. The kind's thread uses it.
  */
 interface SourceFinder {
- int sources(int set, TimingShape shape, int effect, int targets, MovePreimages.Delay delay, WaitEffect waits);
+    int sources(int set, TimingShape shape, int effect, int targets, MovePreimages.Delay delay, WaitEffect waits);
 
- int timedSources(int set, TimingShape shape, int effect, long time, WaitEffect waits);
+    int timedSources(int set, TimingShape shape, int effect, long time, WaitEffect waits);
 
- /** The shape {@link TimingShape#mayRest}. */
- int atRest(int set, TimingShape shape);
+    /** The shape {@link TimingShape#mayRest}. */
+    int atRest(int set, TimingShape shape);
 
- /** Returns the states in which time passes, and nothing is due yet. */
- int notDue(int set, TimingShape shape);
+    /** Returns the states in which time passes, and nothing is due yet. */
+    int notDue(int set, TimingShape shape);
 
- int withTime(int set, long time, WaitEffect waits);
+    int withTime(int set, long time, WaitEffect waits);
 
- int timedNews(int offered, int fresh);
+    int timedNews(int offered, int fresh);
 
- int lasting(int set, long time);
+    int lasting(int set, long time);
 
- long longestTime(int set);
+    long longestTime(int set);
 }

@@ -16,7 +16,6 @@ import org.reachline.model.Switch;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.step.Nets;
-import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**

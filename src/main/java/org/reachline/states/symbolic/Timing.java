@@ -25,7 +25,7 @@ import org.reachline.states.clocks.WaitRule;
  * <p>Threads share it. Its queries are interned, so it does no harm if several make one at once.
  */
 final class Timing {
-    
+
     final ClockLayout layout;
 
     /** The layout's level at each position, and the position of each level, or -1 for zeros that stay 0. */
@@ -62,8 +62,8 @@ final class Timing {
      * @param starters is null if no time passes
      * @param watched where moments are wanted though no starter is feasible. Each state's last moment always is.
      */
-    Timing( DiagramSets sets, ClockLayout layout, @Nullable List<Starter> starters, List<Window> watched) {
-        
+    Timing(DiagramSets sets, ClockLayout layout, @Nullable List<Starter> starters, List<Window> watched) {
+
         this.layout = layout;
         positionOf = new int[layout.levelCount() + 1];
         Arrays.fill(positionOf, -1);

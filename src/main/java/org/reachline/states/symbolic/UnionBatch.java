@@ -1,10 +1,9 @@
 package org.reachline.states.symbolic;
-import org.reachline.states.clocks.ClockSets;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
 
-import org.reachline.states.clocks.DiagramSets;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
 
 /**
@@ -40,8 +39,11 @@ public final class UnionBatch {
         sets = labelled.store();
     }
 
-/** Returns an interned set, or a ticket for one, that adds as much to {@code known} as some set does. */
-public int intern(int set, int known, int tag) { int reduced = labelled.kind.reduce(set, known); return reduced != EMPTY ? reduced : putOff(known, set, tag); }
+    /** Returns an interned set, or a ticket for one, that adds as much to {@code known} as some set does. */
+    public int intern(int set, int known, int tag) {
+        int reduced = labelled.kind.reduce(set, known);
+        return reduced != EMPTY ? reduced : putOff(known, set, tag);
+    }
 
     /** Returns the interned union of an interned set or a ticket and a set that is not empty, or a ticket for it. */
     public int union(int one, int other, int tag) {

@@ -1,0 +1,130 @@
+package org.reachline.states.zones;
+
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.reachline.platform.concurrent.Interruption;
+
+/** Cuts some stored zones, the <i>others</i>, out of a zone. One thread uses it at a time. */
+final class Subtraction {
+    static final long NO_LIMIT = -1;
+
+    private static final int CUTS_PER_POLL = 1 << 12;
+
+    /** How many pairs of zones it has compared. */
+    long comparisons;
+
+    private final ZoneStack pieces = new ZoneStack();
+
+    /** The others, and above them, for each depth, those that may meet its piece. */
+    private long[][] stack = new long[16][];
+
+    private int top;
+    private long cutsLeft;
+
+    void clear() {
+        top = 0;
+    }
+
+    void push(long[] other) {
+        if (top == stack.length) {
+            stack = Arrays.copyOf(stack, 2 * top);
+        }
+        stack[top++] = other;
+    }
+
+    boolean anyHas(long[] point, int rows) {
+        comparisons += top;
+        for (int index = 0; index < top; index++) {
+            if (Matrices.hasPoint(stack[index], point, rows)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the others hold all of a zone. It says no if so many cuts do not show it. */
+    boolean covers(Zone zone, long mostCuts) {
+        cutsLeft = mostCuts;
+        pieces.at(0).load(zone);
+        return cut(0, 0, _ -> false);
+    }
+
+    /** Gives disjoint zones that make up the part of a zone outside the others. The receiver may change each, and returns whether to go on. */
+    void forEachOutside(Zone zone, Predicate<Zone> receiver) {
+        cutsLeft = NO_LIMIT;
+        pieces.at(0).load(zone);
+        var _ = cut(0, 0, receiver);
+    }
+
+    /** Takes the piece at a depth, and the others from an index on. Returns false if it has stopped early. */
+    private boolean cut(int depth, int from, Predicate<Zone> receiver) {
+        if (cutsLeft-- == 0) {
+            return false;
+        }
+        if (cutsLeft % CUTS_PER_POLL == -2) {
+            Interruption.poll();
+        }
+        Zone piece = pieces.at(depth);
+        long[] cells = piece.cells;
+        int count = piece.size * piece.size;
+        int end = top;
+        int fewestSides = Integer.MAX_VALUE;
+        int best = 0;
+        comparisons += end - from;
+        for (int index = from; index < end; index++) {
+            long[] other = stack[index];
+            if (!Matrices.areApart(cells, other, piece.size, 0)) {
+                int sides = 0;
+                for (int cell = 1; cell < count; cell++) {
+                    sides += (int) ((other[cell] - cells[cell]) >>> 63);
+                }
+                if (sides == 0) {
+                    top = end;
+                    return true;
+                }
+                if (sides < fewestSides) {
+                    fewestSides = sides;
+                    best = top;
+                }
+                push(other);
+            }
+        }
+        if (top == end) {
+            return receiver.test(piece);
+        }
+        long[] chosen = stack[best];
+        stack[best] = stack[--top];
+        boolean going = cutBy(chosen, depth, end, receiver);
+        top = end;
+        return going;
+    }
+
+    /** Passes on the part of a piece beyond each side of one other, the deepest first. */
+    private boolean cutBy(long[] other, int depth, int from, Predicate<Zone> receiver) {
+        Zone piece = pieces.at(depth);
+        int rows = piece.size;
+        while (true) {
+            int deepest = 0;
+            long most = 0;
+            for (int cell = 1; cell < rows * rows; cell++) {
+                long excess = piece.cells[cell] - other[cell];
+                if (excess > most) {
+                    most = excess;
+                    deepest = cell;
+                }
+            }
+            if (most == 0) {
+                return true;
+            }
+            int i = deepest / rows;
+            int j = deepest - i * rows;
+            pieces.at(depth + 1).load(piece).constrain(j, i, -other[deepest] - 1);
+            if (!cut(depth + 1, from, receiver)) {
+                return false;
+            }
+            if (!piece.constrain(i, j, other[deepest])) {
+                return true;
+            }
+        }
+    }
+}

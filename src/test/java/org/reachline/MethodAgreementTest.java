@@ -38,6 +38,9 @@ class MethodAgreementTest {
     private static final CheckOptions WORDS =
             new CheckOptions(false, CheckOptions.Method.WORDS, 0, Long.MAX_VALUE, false, 5_000);
 
+    private static final CheckOptions ZONES =
+            new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 5_000);
+
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Compositions compositions = new Compositions(memory);
 
@@ -95,6 +98,9 @@ class MethodAgreementTest {
             outcomes.put(
                     "as words",
                     explorer.start(canonical.bytes(), WORDS, 1).outcome().join());
+            outcomes.put(
+                    "as zones",
+                    explorer.start(canonical.bytes(), ZONES, 1).outcome().join());
             outcomes.forEach((method, outcome) ->
                     Outcomes.assertAgree(sample.task(), sample.expected(), canonical.restore(outcome), method));
             return Optional.empty();

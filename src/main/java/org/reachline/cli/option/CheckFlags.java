@@ -16,8 +16,9 @@ public final class CheckFlags {
 
     @Option(
             names = "--method",
-            paramLabel = "auto|compose|explore|words",
-            description = "Override the planner. compose never falls back. words explores with words from the start.")
+            paramLabel = "auto|compose|explore|words|zones",
+            description =
+                    "Override the planner. compose never falls back. words and zones explore with those from the start.")
     private @Nullable String method;
 
     @Option(

@@ -2,6 +2,7 @@ package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -45,7 +46,9 @@ final class SetQuestions {
                 tell(() -> ground.labels().anyTakenBy(moves));
             case SetOrder.Count(int set) -> {
                 StateColumn states = sets.get(set);
-                reduce(states, marking -> clockSets.size(states.get(marking)), Math::addExact);
+                BigInteger[] total = {BigInteger.ZERO};
+                sweeps.forEachOf(states, marking -> total[0] = total[0].add(clockSets.exactSize(states.get(marking))));
+                sweeps.then(() -> answers.accept(SetOrder.Answer.of(total[0])));
             }
             case SetOrder.Uncovered(int set, int stays) -> {
                 StateColumn states = sets.get(set);

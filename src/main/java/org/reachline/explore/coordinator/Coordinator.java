@@ -162,12 +162,10 @@ public final class Coordinator extends Actor {
         if (!searching) {
             return;
         }
-        if (options.method() == CheckOptions.Method.WORDS
-                && manifest.ranges().isEmpty()
-                && kept.graph().isEmpty()) {
-            byte[] words = session.space().withWords(manifest.encoding());
-            if (!Arrays.equals(words, manifest.encoding())) {
-                startFrom(Manifest.empty(words));
+        if (manifest.ranges().isEmpty() && kept.graph().isEmpty()) {
+            byte[] suiting = session.space().encodingFor(options, manifest.encoding());
+            if (!Arrays.equals(suiting, manifest.encoding())) {
+                startFrom(Manifest.empty(suiting));
                 return;
             }
         }

@@ -135,7 +135,9 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public BigInteger count(int set) {
-        return BigInteger.valueOf(numbers(new SetOrder.Count(set), Math::addExact)[0]);
+        return ask(new SetOrder.Count(set)).stream()
+                .map(SetOrder.Answer::toCount)
+                .reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     @Override

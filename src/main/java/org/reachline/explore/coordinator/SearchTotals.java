@@ -278,10 +278,10 @@ final class SearchTotals {
                     .reduce(Tally::plus)
                     .orElseThrow();
             checkState(
-                    tally.states() == latest.states()[index],
+                    tally.weight() == latest.states()[index],
                     "the counts do not add up: %s states were found, and %s counted",
                     latest.states()[index],
-                    tally.states());
+                    tally.weight());
             shares.add(tally.toShare(
                     model.configurations().get(index).transitions().size()));
         }

@@ -1,6 +1,7 @@
 package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PlacedPart;
+import org.reachline.states.symbolic.ClockSetKind;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.PartRestorer;
 import org.reachline.states.symbolic.SetGraph;
@@ -93,6 +95,7 @@ final class ClockSetShards implements MemoryShards {
     /** Closing it closes the account. */
     ClockSetShards(
             MarkingCodec codec,
+            ClockSetKind kind,
             List<State> seeds,
             GrowthWatch growth,
             MemoryAccount memory,
@@ -101,7 +104,7 @@ final class ClockSetShards implements MemoryShards {
         this.seeds = seeds;
         this.portions = portions;
         this.memory = memory;
-        graph = new SetGraph(codec, memory);
+        graph = new SetGraph(codec, kind, memory);
         graph.sets().weighMemosAfter(portions.work());
         clockSets = graph.sets().store();
         store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
@@ -369,6 +372,9 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<PackedPart> parts() {
+        if (!graph.sets().areDiagrams()) {
+            return Collections.emptyIterator();
+        }
         team.resize(countingThreads);
         return new TimedParts(team, store, memory.heldBytes());
     }

@@ -21,14 +21,16 @@ import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.words.HomeShards;
 import org.reachline.model.State;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.Unboundedness;
+import org.reachline.states.symbolic.ClockSetKind;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
-/** A task's states as markings with sets of clock values, or with words where a {@link WordTrial} finds those faster. It suits every task. Thread-safe. */
+/** A task's states as markings with sets of clock values, as diagrams or zones, or with words where a {@link WordTrial} finds those faster. It suits every task. Thread-safe. */
 public final class ClockSetSpace implements StateSpace {
     /**
      * A round is shared less evenly the more owners it has, so n of them need this much work in it times n squared. The
@@ -71,7 +73,7 @@ public final class ClockSetSpace implements StateSpace {
     public byte[] widen(byte[] encoding, State source) {
         Unboundedness.check(nets, List.of(source));
         SetEncoding old = SetEncoding.of(encoding);
-        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding(), old.turns()).toBytes();
+        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding(), old.turns(), old.ofZones()).toBytes();
     }
 
     @Override
@@ -79,16 +81,17 @@ public final class ClockSetSpace implements StateSpace {
         SetEncoding parts = SetEncoding.of(encoding);
         return parts.ofWords()
                 ? newWords(codecOf(parts), pool, seed)
-                : newTables(codecOf(parts), parts.seeds(), pool, seed);
+                : newTables(codecOf(parts), parts.kind(), parts.seeds(), pool, seed);
     }
 
     private WordShards newWords(MarkingCodec codec, MemoryPool pool, long seed) {
-        Supplier<ClockSetShards> sets = () -> newTables(codec, List.of(), pool, seed);
+        Supplier<ClockSetShards> sets = () -> newTables(codec, ClockSetKind.DIAGRAMS, List.of(), pool, seed);
         return withAccount(pool, memory -> new WordShards(codec, growth, pool, memory, seed, portions, sets));
     }
 
-    private ClockSetShards newTables(MarkingCodec codec, List<State> seeds, MemoryPool pool, long seed) {
-        return withAccount(pool, memory -> new ClockSetShards(codec, seeds, growth, memory, seed, portions));
+    private ClockSetShards newTables(
+            MarkingCodec codec, ClockSetKind kind, List<State> seeds, MemoryPool pool, long seed) {
+        return withAccount(pool, memory -> new ClockSetShards(codec, kind, seeds, growth, memory, seed, portions));
     }
 
     @Override
@@ -97,12 +100,23 @@ public final class ClockSetSpace implements StateSpace {
         return codec.hasRegions() || SetEncoding.of(encoding).turns() > 0
                 ? Optional.empty()
                 : Optional.of(new DepthScout(
-                        codec, portions.work(), new MemoryAccount(pool), () -> newTables(codec, List.of(), pool, 0)));
+                        codec,
+                        portions.work(),
+                        new MemoryAccount(pool),
+                        () -> newTables(codec, ClockSetKind.DIAGRAMS, List.of(), pool, 0)));
     }
 
     @Override
-    public byte[] withWords(byte[] encoding) {
-        return SetEncoding.of(encoding).turns() == 0 ? SetEncoding.of(encoding).turned() : encoding;
+    public byte[] encodingFor(CheckOptions options, byte[] encoding) {
+        SetEncoding present = SetEncoding.of(encoding);
+        if (present.turns() > 0) {
+            return encoding;
+        }
+        return switch (options.method()) {
+            case WORDS -> present.turned();
+            case ZONES -> present.withZones();
+            default -> encoding;
+        };
     }
 
     @Override
@@ -131,7 +145,8 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public StateSpace under(byte[] encoding) {
-        return SetEncoding.of(encoding).ofWords() ? new WordSpace(this) : this;
+        SetEncoding present = SetEncoding.of(encoding);
+        return present.ofWords() ? new WordSpace(this) : present.ofZones() ? new ZoneSpace(this) : this;
     }
 
     @Override
@@ -145,7 +160,7 @@ public final class ClockSetSpace implements StateSpace {
         MarkingCodec codec = codecOf(SetEncoding.of(encoding));
         ShardMap alone = ShardMap.even(new byte[0], 1);
         short[] owners = stored.map().owners();
-        ClockSetShards sets = newTables(codec, List.of(), pool, 0);
+        ClockSetShards sets = newTables(codec, SetEncoding.of(encoding).kind(), List.of(), pool, 0);
         try {
             sets.assign(alone, 0);
             if (!SetEncoding.of(encoding).ofWords()) {

@@ -36,7 +36,9 @@ final class CountingPlan {
     /** The groups whose states are not to be counted now. */
     private final boolean[] skipped = new boolean[ShardFunction.GROUPS];
 
-    private boolean early = true;
+    /** Fresh zones may have states that were known, so they are never counted early. */
+    private boolean early;
+
     private long repeatedWords;
     private long followedWords;
 
@@ -47,6 +49,7 @@ final class CountingPlan {
         this.goals = goals;
         this.store = store;
         census = new EdgeCensus(graph);
+        early = graph.sets().areDiagrams();
     }
 
     /**
@@ -155,12 +158,12 @@ final class CountingPlan {
     List<Tally> tallies() {
         List<Tally> tallies = census.tallies();
         checkState(
-                Arrays.equals(tallies.stream().mapToLong(Tally::states).toArray(), store.states()),
+                Arrays.equals(tallies.stream().mapToLong(Tally::weight).toArray(), store.states()),
                 "the states that were counted are not those that were visited");
         return tallies;
     }
 
     private boolean isComplete(int group) {
-        return census.statesOf(group) == visited.ofGroup(group);
+        return census.weightOf(group) == visited.ofGroup(group);
     }
 }

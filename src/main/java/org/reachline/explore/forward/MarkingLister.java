@@ -44,7 +44,11 @@ final class MarkingLister implements AutoCloseable {
 
     /** Takes the marking that begins at {@code at}, which has so many states. */
     void add(int[] markings, int at, long states) {
-        add(Kind.ALL, markings, at, states);
+        if (states == ClockSets.TOO_MANY) {
+            close();
+        } else {
+            add(Kind.ALL, markings, at, states);
+        }
     }
 
     /** Takes all the states of a source, whose moves have been found. Every source with a state at rest must come here. Several threads may call this, each with its own graph. */

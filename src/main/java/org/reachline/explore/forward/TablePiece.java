@@ -2,7 +2,6 @@ package org.reachline.explore.forward;
 
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,23 +57,13 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
     /** The length of the markings follows as a word, and then those. */
     static void writeHead(int group, int shards, int tableSize, Map<Integer, Tally> counted, NumberWriter out) {
         out.write(group).writeWord(shards).write(tableSize).write(counted.size());
-        counted.forEach((configuration, tally) -> out.write(configuration)
-                .write(tally.states())
-                .write(tally.edges())
-                .writeBytes(BitSet.valueOf(tally.fired()).toByteArray())
-                .write(tally.switchOnly()));
+        counted.forEach((configuration, tally) -> tally.write(out.write(configuration)));
     }
 
     private static Map<Integer, Tally> readCounted(NumberReader in) {
         Map<Integer, Tally> counted = new TreeMap<>();
         for (int left = in.readInt(); left > 0; left--) {
-            counted.put(
-                    in.readInt(),
-                    new Tally(
-                            in.readLong(),
-                            in.readLong(),
-                            BitSet.valueOf(in.readBytes()).toLongArray(),
-                            in.readFlag()));
+            counted.put(in.readInt(), Tally.read(in));
         }
         return counted;
     }

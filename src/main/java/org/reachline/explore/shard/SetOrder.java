@@ -1,6 +1,9 @@
 package org.reachline.explore.shard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +130,16 @@ public sealed interface SetOrder {
     record Answer(long[] numbers, List<State> states) {
         public static Answer of(long... numbers) {
             return new Answer(numbers, List.of());
+        }
+
+        /** Has each byte of a count as one number. */
+        public static Answer of(BigInteger count) {
+            return of(Longs.toArray(Bytes.asList(count.toByteArray())));
+        }
+
+        /** Returns the count that it was made of. */
+        public BigInteger toCount() {
+            return new BigInteger(Bytes.toArray(Longs.asList(numbers)));
         }
 
         public static Answer of(List<State> states) {

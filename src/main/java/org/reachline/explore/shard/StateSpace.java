@@ -3,6 +3,7 @@ package org.reachline.explore.shard;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.model.State;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
@@ -60,8 +61,8 @@ public interface StateSpace {
         return Optional.empty();
     }
 
-    /** Returns an encoding of words in place of one that a search would begin with, if it has any and has not yet tried them. */
-    default byte[] withWords(byte[] encoding) {
+    /** Returns the encoding that suits some options, in place of one that a search would begin with. Asked again, it changes nothing. */
+    default byte[] encodingFor(CheckOptions options, byte[] encoding) {
         return encoding;
     }
 

@@ -23,6 +23,9 @@ public record Tuning(
     /** For a set of clock values at each marking, which must be expanded again whenever it grows. */
     public static final Tuning SETS = new Tuning(true, true, true, false, false, true);
 
+    /** For unions of zones. A single state would only give a further zone to each marking after it. */
+    public static final Tuning ZONES = new Tuning(true, false, false, false, false, true);
+
     /** For words of clock values, each of which is expanded once. */
     public static final Tuning WORDS = new Tuning(false, false, true, true, true, false);
 }

@@ -81,7 +81,7 @@ final class ReachedMarkings implements ClockSets.Roots {
         records.set(marking, ARRIVAL, arrival - VisitLog.NONE);
     }
 
-    /** Moves a marking's pending set into its visited set, and returns the part that was new. */
+    /** Moves a marking's pending set into its visited set, and returns a part of it that has all that was new. */
     int visit(int marking) {
         int fresh = addVisited(marking, records.get(marking, PENDING));
         records.set(marking, PENDING, EMPTY);
@@ -95,7 +95,9 @@ final class ReachedMarkings implements ClockSets.Roots {
         if (expansions(marking) < EXPANSIONS_BEFORE_LAYERS || !sets.areDiagrams()) {
             long added = sets.addNew(visited, offered);
             records.set(marking, VISITED, ClockSets.unionOf(added));
-            return ClockSets.newOf(added);
+            // Fresh zones may have states that came by earlier arrivals, so that a path would not find their
+            // predecessors.
+            return sets.areDiagrams() || ClockSets.newOf(added) == EMPTY ? ClockSets.newOf(added) : offered;
         }
         if (visited != EMPTY) {
             layered.put(marking, new VisitedLayers(sets, new SingleStates(sets), visited));

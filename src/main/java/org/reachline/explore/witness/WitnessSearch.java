@@ -22,6 +22,7 @@ import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.step.Nets;
+import org.reachline.states.symbolic.ClockSetKind;
 import org.reachline.states.symbolic.MarkingExpansion;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -79,7 +80,8 @@ final class WitnessSearch implements AutoCloseable {
         sightings.forEach(this::want);
         memory = new MemoryAccount(pool);
         try {
-            graph = new SetGraph(new MarkingCodec(new Nets(task), MarkingCodec.WIDEST), memory);
+            Nets nets = new Nets(task);
+            graph = new SetGraph(new MarkingCodec(nets, MarkingCodec.WIDEST), ClockSetKind.suiting(nets), memory);
             markings = new ReachedMarkings(graph, memory);
             log = new VisitLog(memory);
             order = new SearchOrder(graph.codec(), markings, memory);

@@ -56,8 +56,7 @@ public final class WordCensus {
 
     public List<Tally> tallies() {
         return IntStream.range(0, states.length)
-                .mapToObj(
-                        index -> new Tally(states[index], edges[index], fired[index].toLongArray(), switchOnly[index]))
+                .mapToObj(index -> Tally.of(states[index], edges[index], fired[index].toLongArray(), switchOnly[index]))
                 .toList();
     }
 
@@ -82,8 +81,9 @@ public final class WordCensus {
         in.readInt();
         for (int configuration = 0; configuration < states.length; configuration++) {
             Tally tally = Tally.read(in);
-            states[configuration] += tally.states();
-            edges[configuration] = Math.addExact(edges[configuration], tally.edges());
+            states[configuration] += tally.weight();
+            edges[configuration] =
+                    Math.addExact(edges[configuration], tally.edges().longValueExact());
             fired[configuration].or(BitSet.valueOf(tally.fired()));
             switchOnly[configuration] |= tally.switchOnly();
         }

@@ -169,6 +169,8 @@ public record CheckOptions(
         EXPLORE,
 
         /** Explores a timed task as words from the start, where {@link #EXPLORE} turns to those only if they gain. */
-        WORDS
+        WORDS,
+        /** Explores a timed task as unions of zones, where {@link #EXPLORE} takes those only if its windows are wide. */
+        ZONES
     }
 }

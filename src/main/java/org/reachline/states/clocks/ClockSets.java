@@ -41,7 +41,7 @@ public interface ClockSets {
     /** Only the other set may be timed. */
     int difference(int set, int other);
 
-    /** Whether an interned part of an interned set is all of it. */
+    /** Whether an interned part of an interned set is all of it. A timed part never is. */
     boolean isAll(int part, int whole);
 
     /**

@@ -9,18 +9,29 @@ import org.reachline.platform.store.NumberWriter;
 /**
  * What was counted of one configuration's expanded states.
  *
+ * @param weight what the search has counted of the same states as it found them: their number, or that of their zones
  * @param fired the transitions that were in a step, as {@link BitSet#toLongArray()} gives them
  * @param switchOnly whether a state had edges, and all of them were switches
  */
-public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
+public record Tally(long weight, BigInteger states, BigInteger edges, long[] fired, boolean switchOnly) {
+    /** Returns the tally of states that each weigh 1. */
+    public static Tally of(long states, long edges, long[] fired, boolean switchOnly) {
+        return new Tally(states, BigInteger.valueOf(states), BigInteger.valueOf(edges), fired, switchOnly);
+    }
+
     public static Tally read(NumberReader in) {
         return new Tally(
-                in.readLong(), in.readLong(), BitSet.valueOf(in.readBytes()).toLongArray(), in.readFlag());
+                in.readLong(),
+                new BigInteger(in.readBytes()),
+                new BigInteger(in.readBytes()),
+                BitSet.valueOf(in.readBytes()).toLongArray(),
+                in.readFlag());
     }
 
     public void write(NumberWriter out) {
-        out.write(states)
-                .write(edges)
+        out.write(weight)
+                .writeBytes(states.toByteArray())
+                .writeBytes(edges.toByteArray())
                 .writeBytes(BitSet.valueOf(fired).toByteArray())
                 .write(switchOnly);
     }
@@ -29,8 +40,9 @@ public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
         BitSet union = BitSet.valueOf(fired);
         union.or(BitSet.valueOf(other.fired));
         return new Tally(
-                Math.addExact(states, other.states),
-                Math.addExact(edges, other.edges),
+                Math.addExact(weight, other.weight),
+                states.add(other.states),
+                edges.add(other.edges),
                 union.toLongArray(),
                 switchOnly || other.switchOnly);
     }
@@ -39,10 +51,6 @@ public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
     public Share toShare(int transitions) {
         BitSet neverFired = BitSet.valueOf(fired);
         neverFired.flip(0, transitions);
-        return new Share(
-                BigInteger.valueOf(states),
-                BigInteger.valueOf(edges),
-                neverFired.stream().boxed().toList(),
-                switchOnly);
+        return new Share(states, edges, neverFired.stream().boxed().toList(), switchOnly);
     }
 }

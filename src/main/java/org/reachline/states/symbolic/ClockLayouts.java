@@ -1,6 +1,7 @@
 package org.reachline.states.symbolic;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 
@@ -43,17 +44,23 @@ public final class ClockLayouts {
         return of(stops, levels);
     }
 
-    /** Returns the coarsest layout that can hold the sets of two layouts of a marking. Its levels are in the order of their first clocks. */
+    /** Returns the coarsest layout that can hold the sets of two layouts of a marking. */
     ClockLayout refinement(ClockLayout one, ClockLayout other) {
-        LongArrayList pairs = LongArrayList.of(0);
-        int[] levels = new int[one.levels.length];
+        long[] pairs = new long[one.levels.length];
+        Arrays.setAll(pairs, clock -> (long) one.levels[clock] << Integer.SIZE | other.levels[clock]);
+        return sharing(one.stops, pairs);
+    }
+
+    /** Returns the layout in which the clocks with equal keys share a level, and those with 0 have none. Its levels are in the order of their first clocks. */
+    ClockLayout sharing(long[] stops, long[] keys) {
+        LongArrayList distinct = LongArrayList.of(0);
+        int[] levels = new int[keys.length];
         for (int clock = 0; clock < levels.length; clock++) {
-            long pair = (long) one.levels[clock] << Integer.SIZE | other.levels[clock];
-            if (!pairs.contains(pair)) {
-                pairs.add(pair);
+            if (!distinct.contains(keys[clock])) {
+                distinct.add(keys[clock]);
             }
-            levels[clock] = pairs.indexOf(pair);
+            levels[clock] = distinct.indexOf(keys[clock]);
         }
-        return of(one.stops, levels);
+        return of(stops, levels);
     }
 }

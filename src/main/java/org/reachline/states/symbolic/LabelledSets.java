@@ -47,12 +47,21 @@ public final class LabelledSets {
     private record Family(Instances<ClockLayout> layouts, List<LabelledSets> siblings, Crew crew) {}
 
     /** It becomes a sibling of {@code first}, if there is one. */
-    LabelledSets(MarkingCodec codec, Effects effects, @Nullable LabelledSets first, MemoryAccount memory) {
+    LabelledSets(
+            MarkingCodec codec,
+            ClockSetKind held,
+            Effects effects,
+            @Nullable LabelledSets first,
+            MemoryAccount memory) {
         this.memory = memory;
         family = first == null ? new Family(new Instances<>(memory), new ArrayList<>(), new Crew()) : first.family;
         layouts = new ClockLayouts(family.layouts());
         SetKind.Setting setting = new SetKind.Setting(codec, effects, layouts, memory);
-        kind = first == null ? new DiagramKind(setting) : first.kind.newSibling(setting);
+        kind = first != null
+                ? first.kind.newSibling(setting)
+                : held == ClockSetKind.DIAGRAMS
+                        ? new DiagramKind(setting)
+                        : new ZoneKind(setting, held == ClockSetKind.HULLS);
         sets = kind.store();
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);

@@ -3,6 +3,7 @@ package org.reachline.states.symbolic;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -33,6 +34,7 @@ public final class SetGraph {
     private static final int WORDS_AT_ONCE = 1 << 13;
 
     private final MarkingCodec codec;
+    private final ClockSetKind kind;
     private final MemoryAccount memory;
     final Effects effects;
     private final LabelledSets sets;
@@ -49,15 +51,21 @@ public final class SetGraph {
         void accept(int[] marking, int set);
     }
 
+    /** Its sets are diagrams. */
     public SetGraph(MarkingCodec codec, MemoryAccount memory) {
-        this(codec, null, memory);
+        this(codec, ClockSetKind.DIAGRAMS, memory);
     }
 
-    private SetGraph(MarkingCodec codec, @Nullable LabelledSets first, MemoryAccount memory) {
+    public SetGraph(MarkingCodec codec, ClockSetKind kind, MemoryAccount memory) {
+        this(codec, kind, null, memory);
+    }
+
+    private SetGraph(MarkingCodec codec, ClockSetKind kind, @Nullable LabelledSets first, MemoryAccount memory) {
+        this.kind = kind;
         this.codec = codec;
         this.memory = memory;
         effects = new Effects(memory);
-        sets = new LabelledSets(codec, effects, first, memory);
+        sets = new LabelledSets(codec, kind, effects, first, memory);
         images = new MoveImages(sets);
         DecisionTrees trees = new DecisionTrees(memory);
         shared = new MoveFinder.Shared(
@@ -76,7 +84,7 @@ public final class SetGraph {
 
     /** Returns a graph for one more thread, whose {@link LabelledSets} are a sibling of these. */
     public SetGraph newSibling(MemoryAccount own) {
-        return new SetGraph(codec, sets, own);
+        return new SetGraph(codec, kind, sets, own);
     }
 
     public MarkingCodec codec() {
@@ -197,7 +205,13 @@ public final class SetGraph {
         images.countEdges(from, moves);
     }
 
-    /** Does the same after their images have been found, for the moves that are left. */
+    /** Returns how many edges a move has, also if those that were counted are {@link ClockSets#TOO_MANY}. */
+    public BigInteger exactEdges(StateSets from, Moves moves, int move) {
+        int source = moves.sources[move];
+        return sets.kind.exactEdges(from.sets[source], from.shapes[source], moves.effects[move]);
+    }
+
+    /** Does as {@link #countEdges} after their images have been found, for the moves that are left. */
     public void countEdgesOfImages(StateSets from, Moves moves) {
         images.completeEdges(from, moves);
     }

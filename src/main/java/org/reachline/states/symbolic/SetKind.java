@@ -70,7 +70,7 @@ interface SetKind {
     SourceFinder newSourceFinder();
 
     /** Is called after a collection. */
-    void forgetSets();
+    default void forgetSets() {}
 
     /** Returns what {@link #forgetPlans} would free. */
     long planBytes();

@@ -36,6 +36,7 @@ public final class Matrices {
         return (2L + matrix.length) * Long.BYTES;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
     static boolean areEqual(long[] one, long[] other) {
         return one == other
                 || (hashOf(one) == hashOf(other) && Arrays.equals(one, 0, one.length - 1, other, 0, other.length - 1));

@@ -12,6 +12,8 @@ public final class Waiting {
     @FunctionalInterface
     public interface Receiver {
         /**
+         * Takes the points whose waits end by the same deadlines.
+         *
          * @param moments all that the points of the part pass, their first and last included
          * @param ends whether a deadline ends their waits, which otherwise last {@link Zone#FOREVER}
          */

@@ -135,12 +135,8 @@ public final class ZoneUnion {
     /** Lists the zones that may touch one, or all, from the latest to the first. Returns how many they are, or -1 if one of them holds it. */
     private int findNeighbours(long[] given, boolean all) {
         int neighbours = 0;
-        others.comparisons += count + 1;
-        for (int index = count - 1; index >= 0; index--) {
-            long[] zone = zones[index];
-            if (zone == given || Matrices.isWithin(given, zone, rows)) {
-                return -1;
-            }
+        if (holdsInOne(given)) {
+            return -1;
         }
         for (int index = count - 1; index >= 0; index--) {
             if (all || !Matrices.areApart(given, zones[index], rows, 1)) {
@@ -213,5 +209,30 @@ public final class ZoneUnion {
             zones = Arrays.copyOf(zones, 2 * wanted);
             near = Arrays.copyOf(near, zones.length);
         }
+    }
+
+    /** Whether one of its zones has every point of a stored zone. */
+    @SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
+    public boolean holdsInOne(long[] stored) {
+        others.comparisons += count + 1;
+        for (int index = count - 1; index >= 0; index--) {
+            long[] zone = zones[index];
+            if (zone == stored || Matrices.isWithin(stored, zone, rows)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether it has some point of a stored zone. The answer is exact. */
+    public boolean meets(long[] stored) {
+        others.comparisons += count + 1;
+        for (int index = 0; index < count; index++) {
+            if (!Matrices.areApart(stored, zones[index], rows, 0)
+                    && offered.load(stored, rows).intersect(zones[index], rows)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

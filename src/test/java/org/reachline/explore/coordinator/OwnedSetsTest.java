@@ -39,6 +39,8 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
@@ -478,22 +480,24 @@ class OwnedSetsTest {
         /** The same before a search without clocks. */
         long roomOnMarkingsBytes = Long.MAX_VALUE;
 
-        /** Up to three owners, in memory or on disk, or one with a team of three threads. */
+        /** Up to three owners, in memory or on disk, or one with a team of three threads. They hold diagrams or zones. */
         static Owners drawn(Task task, long seed) {
+            Method method = seed % 7 < 3 ? Method.ZONES : Method.EXPLORE;
             return seed % 5 == 4
-                    ? new Owners(task, 1, 3, 0)
-                    : new Owners(task, 1 + (int) (seed % 3), 1, seed % 11 < 3 ? 2 + (int) (seed % 11) : 0);
+                    ? new Owners(task, 1, 3, 0, method)
+                    : new Owners(task, 1 + (int) (seed % 3), 1, seed % 11 < 3 ? 2 + (int) (seed % 11) : 0, method);
         }
 
         Owners(Task task, int count) {
-            this(task, count, 1, 0);
+            this(task, count, 1, 0, Method.EXPLORE);
         }
 
         /** With any {@code slices}, each owner is on disk, and has so many. With three, it counts words. */
-        Owners(Task task, int count, int threads, int slices) {
+        Owners(Task task, int count, int threads, int slices, Method method) {
             ClockSetSpace space = new ClockSetSpace(task, new WorkLimits(16, 1 << 10));
             byte[] ofSets = new byte[MarkingCodec.WIDEST];
-            byte[] encoding = slices == 3 ? space.withWords(ofSets) : ofSets;
+            byte[] encoding =
+                    space.encodingFor(CheckOptions.DEFAULT.keepingGraph(slices == 3 ? Method.WORDS : method), ofSets);
             ShardMap map = ShardMap.even(new byte[0], count);
             List<Shards> forward = new ArrayList<>();
             for (int self = 0; self < count; self++) {

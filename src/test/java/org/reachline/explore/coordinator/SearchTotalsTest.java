@@ -62,7 +62,7 @@ final class SearchTotalsTest {
     }
 
     private static WaveReport counted(long states) {
-        Note counted = new Note.Counted(List.of(new Tally(states, 0, new long[0], false)));
+        Note counted = new Note.Counted(List.of(Tally.of(states, 0, new long[0], false)));
         return new WaveReport(0, 0, 0, 0, 0, new long[] {states}, 0, TimeAccount.NONE, 0, 0, List.of(counted));
     }
 }

@@ -277,7 +277,7 @@ class SpilledShardsTest {
             while (tallies.isEmpty()) {
                 tallies = shards.countSome();
             }
-            assertThat(shards.states()).containsExactly(tallies.get().getFirst().states());
+            assertThat(shards.states()).containsExactly(tallies.get().getFirst().weight());
             return tallies.get().getFirst();
         }
     }

@@ -226,6 +226,6 @@ class ClockSetShardsTest {
 
     private static List<Long> count(List<Shards> owners) {
         Tally sum = Owners.tally(owners);
-        return List.of(sum.states(), sum.edges());
+        return List.of(sum.states().longValueExact(), sum.edges().longValueExact());
     }
 }

@@ -194,7 +194,7 @@ class DeepSearchTest {
                 Owners.deliverAll(owners);
             }
             Tally sum = Owners.tally(owners);
-            counts = List.of(sum.states(), sum.edges());
+            counts = List.of(sum.states().longValueExact(), sum.edges().longValueExact());
             owners.forEach(Shards::close);
         }
 

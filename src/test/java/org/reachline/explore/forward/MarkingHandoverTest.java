@@ -132,7 +132,7 @@ class MarkingHandoverTest {
             }
         }
         owners.forEach(owner -> owner.listWhileCounting(Long.MAX_VALUE, 1 << 20));
-        long edges = Owners.tally(owners).edges();
+        long edges = Owners.tally(owners).edges().longValueExact();
         owners.forEach(hear);
         Map<List<Object>, BigInteger> listed = new HashMap<>();
         for (Shards owner : owners) {

@@ -178,7 +178,7 @@ class SearchTeamTest {
 
     private static List<Long> count(List<Shards> owners) {
         Tally sum = Owners.tally(owners);
-        return List.of(sum.states(), sum.edges());
+        return List.of(sum.states().longValueExact(), sum.edges().longValueExact());
     }
 
     /** Its owners draw the size of their team before each step, whatever they are told. */

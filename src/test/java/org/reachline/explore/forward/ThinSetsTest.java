@@ -217,10 +217,10 @@ class ThinSetsTest {
             tallies = shards.countSome();
         } while (tallies.isEmpty());
         Tally all = tallies.get().stream().reduce(Tally::plus).orElseThrow();
-        assertThat(LongStream.of(shards.states()).sum()).isEqualTo(all.states());
+        assertThat(LongStream.of(shards.states()).sum()).isEqualTo(all.weight());
         return new Answer(
-                all.states(),
-                all.edges(),
+                all.states().longValueExact(),
+                all.edges().longValueExact(),
                 shards.takeSightings().stream()
                         .map(Sighting::goal)
                         .map(Goal::kind)

@@ -2,6 +2,7 @@ package org.reachline.explore.untimed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -73,6 +74,7 @@ class PackedShardsTest {
         long steps = 5 * RING_EDGES * all / RING_STATES;
         assertThat(states()).containsExactly(all, all);
         assertThat(List.of(tally(0).states(), tally(0).edges(), tally(1).states(), tally(1).edges()))
+                .map(BigInteger::longValueExact)
                 .containsExactly(all, steps + all / RING_STATES, all, steps);
         seats.forEach(Shards::close);
         assertThat(memory.usedBytes()).isZero();

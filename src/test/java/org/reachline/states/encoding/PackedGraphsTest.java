@@ -28,7 +28,8 @@ class PackedGraphsTest {
 
         search.assertAgreesWithInterpreter(task, "line");
         assertThat(graph.stateBits()).isLessThanOrEqualTo(20);
-        assertThat(search.emitted()).isLessThan(search.tallies().getFirst().edges() * 3 / 4);
+        assertThat(search.emitted())
+                .isLessThan(search.tallies().getFirst().edges().longValue() * 3 / 4);
     }
 
     @Test
@@ -46,7 +47,8 @@ class PackedGraphsTest {
 
         search.assertAgreesWithInterpreter(task, "cells");
         assertThat(graph.stateBits()).isEqualTo(4 * 2 * 2);
-        assertThat(search.emitted()).isLessThan(search.tallies().getFirst().edges() / 2);
+        assertThat(search.emitted())
+                .isLessThan(search.tallies().getFirst().edges().longValue() / 2);
     }
 
     @Test

@@ -132,7 +132,7 @@ class WideStepsTest {
         assertThat(GraphSearch.run(task, graph, 1).tallies()).hasSize(24);
 
         assertThat(usedHeapBytes() - beforeBytes).isLessThan(100 << 20);
-        assertThat(expander.tallies()).allMatch(tally -> tally.states() == 1 << 13);
+        assertThat(expander.tallies()).allMatch(tally -> tally.states().longValue() == 1 << 13);
     }
 
     private static long usedHeapBytes() {

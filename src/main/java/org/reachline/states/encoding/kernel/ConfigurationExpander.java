@@ -80,7 +80,7 @@ final class ConfigurationExpander {
     }
 
     Tally tally() {
-        return new Tally(states, edges, kernel.fired().toLongArray(), switchOnly);
+        return Tally.of(states, edges, kernel.fired().toLongArray(), switchOnly);
     }
 
     /** Returns whether there is a state that no step leaves. */

@@ -1,0 +1,105 @@
+package org.reachline.states.zones;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+import org.reachline.platform.store.NumberReader;
+import org.reachline.platform.store.NumberWriter;
+import org.reachline.states.clocks.WaitEffect;
+
+/** A labelled union of stored zones, at least one. Its zones never change, and threads share it. */
+public final class ZoneSet {
+    public final int label;
+
+    /** The rows of each zone, with row 0 and that of the time. */
+    public final int rows;
+
+    /**
+     * Is null unless the set is {@link ClockSets timed}. Its last row then runs like a clock that is never reset: it holds a member's time if
+     * waits subtract from that, and the time's negative if they add to it.
+     */
+    public final @Nullable WaitEffect timed;
+
+    /** Callers do not change the array. */
+    public final long[][] zones;
+
+    /** The number of its members, once any thread has counted them. */
+    @Nullable
+    BigInteger size;
+
+    ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
+        this.label = label;
+        this.rows = rows;
+        this.timed = timed;
+        this.zones = zones;
+    }
+
+    /** Returns the rows without that of the time. */
+    public int clockRows() {
+        return timed == null ? rows : rows - 1;
+    }
+
+    /** Sets with the same zones have the same hash, in whatever order. */
+    int hash() {
+        int hash = label;
+        for (long[] zone : zones) {
+            hash += Matrices.hashOf(zone);
+        }
+        return HashCommon.mix(hash);
+    }
+
+    boolean hasSameZones(ZoneSet other) {
+        if (label != other.label || timed != other.timed || zones.length != other.zones.length) {
+            return false;
+        }
+        for (int index = 0; index < zones.length; index++) {
+            if (!Matrices.areEqual(zones[index], other.zones[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Gives its zones a mark, and returns the bytes that it takes beside other sets which have been given that. */
+    long mark(int mark) {
+        long bytes = 64 + (long) Integer.BYTES * zones.length;
+        for (long[] zone : zones) {
+            bytes += Matrices.mark(zone, mark);
+        }
+        return bytes;
+    }
+
+    /** Writes all but its label. */
+    void write(NumberWriter out) {
+        out.write(rows)
+                .write(timed == null ? 0 : timed == WaitEffect.ADDS ? 1 : 2)
+                .write(zones.length);
+        for (long[] zone : zones) {
+            for (int i = 0; i < rows; i++) {
+                for (int j = 0; j < i; j++) {
+                    long bound = zone[i * rows + j];
+                    out.write(bound << 1 ^ bound >> 63).write(bound + zone[j * rows + i]);
+                }
+            }
+        }
+    }
+
+    static ZoneSet read(int label, NumberReader in, Zone workspace) {
+        int rows = in.readInt();
+        int timed = in.readInt();
+        long[][] zones = new long[in.readInt()][];
+        workspace.clear(rows);
+        for (int index = 0; index < zones.length; index++) {
+            for (int i = 0; i < rows; i++) {
+                for (int j = 0; j < i; j++) {
+                    long folded = in.readLong();
+                    long bound = folded >>> 1 ^ -(folded & 1);
+                    workspace.cells[i * rows + j] = bound;
+                    workspace.cells[j * rows + i] = in.readLong() - bound;
+                }
+            }
+            zones[index] = workspace.store();
+        }
+        return new ZoneSet(label, rows, timed == 0 ? null : timed == 1 ? WaitEffect.ADDS : WaitEffect.SUBTRACTS, zones);
+    }
+}

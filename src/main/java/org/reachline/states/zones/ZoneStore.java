@@ -1,0 +1,366 @@
+package org.reachline.states.zones;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.platform.concurrent.Crew;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.FrozenSets;
+import org.reachline.states.clocks.SetFreezer;
+import org.reachline.states.clocks.SetReader;
+import org.reachline.states.clocks.SetWriter;
+import org.reachline.states.clocks.WaitEffect;
+import org.reachline.states.zones.ZoneUnion.Merging;
+
+/** The {@link ClockSets} that are unions of zones. A set weighs as much as it has zones. An operation that changes nothing returns the set that it was given. */
+public final class ZoneStore implements ClockSets {
+    private static final int MOST_YOUNG_CELLS = 1 << 15;
+
+    /** What making a set costs beside its zones. */
+    private static final int WORK_PER_SET = 8;
+
+    /** Larger sets do not recur in another order, so they are not sorted. */
+    private static final int MOST_SORTED = 48;
+
+    public final ZoneCounts counts;
+
+    private final InternedZones interned;
+    private final MemoryAccount memory;
+    private final Merging forwards;
+    private final List<ZoneSet> young = new ArrayList<>();
+    private final ZoneUnion result = new ZoneUnion();
+    private final ZoneUnion operand = new ZoneUnion();
+    private final Zone zone = new Zone();
+    private long youngCells;
+    private long work;
+    private boolean hasCutTimes;
+
+    /** @param forwards how {@link #addAll} merges the zones of a search */
+    public ZoneStore(Merging forwards, MemoryAccount memory) {
+        this(new InternedZones(memory), forwards, memory);
+    }
+
+    private ZoneStore(InternedZones interned, Merging forwards, MemoryAccount memory) {
+        this.interned = interned;
+        this.forwards = forwards;
+        this.memory = memory;
+        counts = new ZoneCounts(memory);
+    }
+
+    /** Returns a store with the same interned sets, which charges all else to an account. */
+    public ZoneStore newSibling(MemoryAccount own) {
+        return new ZoneStore(interned, forwards, own);
+    }
+
+    public Merging forwards() {
+        return forwards;
+    }
+
+    /** The set is not empty. */
+    public ZoneSet get(int set) {
+        return set < InternedZones.LIMIT ? interned.get(set) : young.get(set - InternedZones.LIMIT);
+    }
+
+    /** Returns the set that has the zones of a union, which may be none. See {@link ZoneSet#timed}. */
+    public int make(int label, @Nullable WaitEffect timed, ZoneUnion zones) {
+        return make(label, timed, zones, 0);
+    }
+
+    private int make(int label, @Nullable WaitEffect timed, ZoneUnion zones, int from) {
+        if (zones.count() == from) {
+            return EMPTY;
+        }
+        long[][] stored = zones.toArray(from);
+        for (int next = 1; next < stored.length && stored.length <= MOST_SORTED; next++) {
+            long[] moving = stored[next];
+            int at = next;
+            for (; at > 0 && Matrices.hashOf(stored[at - 1]) > Matrices.hashOf(moving); at--) {
+                stored[at] = stored[at - 1];
+            }
+            stored[at] = moving;
+        }
+        return make(new ZoneSet(label, zones.rows(), timed, stored));
+    }
+
+    int make(ZoneSet set) {
+        young.add(set);
+        youngCells += WORK_PER_SET + (long) set.zones.length * set.rows * set.rows;
+        work += WORK_PER_SET + set.zones.length;
+        return InternedZones.LIMIT + young.size() - 1;
+    }
+
+    /** Counts work that was done on its sets elsewhere. */
+    public void addWork(long done) {
+        work += done;
+    }
+
+    /** A time has been too long to hold. */
+    public void noteCutTime() {
+        hasCutTimes = true;
+    }
+
+    @Override
+    public long size(int set) {
+        return ZoneCounts.saturated(exactSize(set));
+    }
+
+    @Override
+    public BigInteger exactSize(int set) {
+        return set == EMPTY ? BigInteger.ZERO : counts.size(get(set));
+    }
+
+    @Override
+    public long weight(int set) {
+        return set == EMPTY ? 0 : get(set).zones.length;
+    }
+
+    @Override
+    public long gain(int known, int union, int fresh) {
+        return weight(union) - weight(known);
+    }
+
+    @Override
+    public int union(int one, int other) {
+        if (one == EMPTY || other == EMPTY || one == other) {
+            return one | other;
+        }
+        int larger = weight(one) >= weight(other) ? one : other;
+        ZoneSet known = get(larger);
+        return addToResult(known, get(one ^ other ^ larger), Merging.COVER)
+                ? make(known.label, known.timed, result)
+                : larger;
+    }
+
+    private boolean addToResult(ZoneSet known, ZoneSet offered, Merging merging) {
+        result.load(known.zones, known.rows);
+        boolean any = false;
+        for (long[] added : offered.zones) {
+            any |= result.add(added, merging);
+        }
+        return any;
+    }
+
+    @Override
+    public long addNew(int known, int offered) {
+        return add(known, offered, Merging.COVER, true);
+    }
+
+    @Override
+    public void addAll(long[] pairs, int count, boolean freshWanted) {
+        for (int index = 0; index < count; index++) {
+            pairs[index] = add(ClockSets.unionOf(pairs[index]), ClockSets.newOf(pairs[index]), forwards, freshWanted);
+        }
+    }
+
+    /** Does as {@link #addNew}, with some way of merging. */
+    public long add(int known, int offered, Merging merging, boolean freshWanted) {
+        if (known == EMPTY || offered == EMPTY || known == offered) {
+            int union = intern(known | offered);
+            return ClockSets.pair(union, known == EMPTY ? union : EMPTY);
+        }
+        ZoneSet before = get(known);
+        if (!addToResult(before, get(offered), merging)) {
+            return ClockSets.pair(intern(known), EMPTY);
+        }
+        int union = intern(make(before.label, before.timed, result));
+        return ClockSets.pair(
+                union,
+                freshWanted && result.settled() > 0
+                        ? make(before.label, before.timed, result, result.settled())
+                        : union);
+    }
+
+    /** Returns a set's zones that lie in no single zone of another. */
+    public int withoutHeldZones(int set, int other) {
+        ZoneSet own = get(set);
+        operand.load(get(other).zones, own.rows);
+        result.clear(own.rows);
+        for (long[] part : own.zones) {
+            if (!operand.holdsInOne(part)) {
+                result.append(part);
+            }
+        }
+        return result.count() == own.zones.length ? set : make(own.label, own.timed, result);
+    }
+
+    @Override
+    public int intersection(int set, int other) {
+        if (set == EMPTY || other == EMPTY || set == other) {
+            return set == other ? set : EMPTY;
+        }
+        ZoneSet own = get(set);
+        ZoneSet filter = get(other);
+        operand.load(filter.zones, filter.rows);
+        result.clear(own.rows);
+        boolean changed = false;
+        for (long[] part : own.zones) {
+            if (own.timed == null && operand.covers(part)) {
+                result.append(part);
+                continue;
+            }
+            changed = true;
+            work += (long) filter.zones.length * own.rows;
+            for (long[] allowed : filter.zones) {
+                if ((own.timed != null || !Matrices.areApart(part, allowed, own.rows, 0))
+                        && zone.load(part, own.rows).intersect(allowed, filter.rows)) {
+                    result.add(zone, Merging.COVER);
+                }
+            }
+        }
+        return changed ? make(own.label, own.timed, result) : set;
+    }
+
+    @Override
+    public int difference(int set, int other) {
+        if (set == EMPTY || other == EMPTY || set == other) {
+            return set == other ? EMPTY : set;
+        }
+        ZoneSet own = get(set);
+        ZoneSet taken = get(other);
+        operand.load(get(taken.timed == null ? other : lasting(other, 0)).zones, own.rows);
+        result.clear(own.rows);
+        boolean changed = false;
+        for (long[] part : own.zones) {
+            if (operand.meets(part)) {
+                changed = true;
+                operand.forEachOutside(part, piece -> result.add(piece, Merging.COVER));
+            } else {
+                result.append(part);
+            }
+        }
+        return changed ? make(own.label, null, result) : set;
+    }
+
+    @Override
+    public boolean isAll(int part, int whole) {
+        if (part == whole || get(part).timed != null) {
+            return part == whole;
+        }
+        ZoneSet own = get(part);
+        operand.load(own.zones, own.rows);
+        for (long[] wanted : get(whole).zones) {
+            if (!operand.covers(wanted)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the members of a timed set that have at least some time, without their times. */
+    public int lasting(int set, long time) {
+        ZoneSet own = get(set);
+        int last = own.rows - 1;
+        int[] clocks = IntStream.range(0, last).toArray();
+        Zone projected = new Zone();
+        result.clear(last);
+        for (long[] part : own.zones) {
+            zone.load(part, own.rows);
+            if (own.timed == WaitEffect.ADDS ? zone.atMost(last, -time) : zone.atLeast(last, time)) {
+                result.add(projected.project(zone, clocks, last), Merging.COVER);
+            }
+        }
+        return make(own.label, null, result);
+    }
+
+    /** Returns the members of a set that lie within some bounds. */
+    public int restrict(int set, RowBounds bounds) {
+        ZoneSet own = get(set);
+        result.clear(own.rows);
+        for (long[] part : own.zones) {
+            if (bounds.mayMeet(part, own.rows) && bounds.restrict(zone.load(part, own.rows))) {
+                result.append(zone.store());
+            }
+        }
+        return make(own.label, own.timed, result);
+    }
+
+    @Override
+    public boolean hasCutTimes() {
+        return hasCutTimes;
+    }
+
+    @Override
+    public int labelOf(int set) {
+        return get(set).label;
+    }
+
+    @Override
+    public int intern(int set) {
+        return set < InternedZones.LIMIT ? set : interned.intern(get(set));
+    }
+
+    @Override
+    public void internAll(int[] sets, int count) {
+        for (int index = 0; index < count; index++) {
+            sets[index] = intern(sets[index]);
+        }
+    }
+
+    @Override
+    public void prefetch(int[] sets, int count) {
+        // The work on a set takes far longer than the wait for it.
+    }
+
+    @Override
+    public SetWriter newWriter() {
+        return new ZoneWriter(this);
+    }
+
+    @Override
+    public SetReader newReader() {
+        return new ZoneReader(this);
+    }
+
+    @Override
+    public SetFreezer newFreezer(int earlierBytes) {
+        return new ZoneFreezer(this, earlierBytes);
+    }
+
+    @Override
+    public FrozenSets frozenIn(byte[] bytes) {
+        return new FrozenZones(bytes, interned, memory);
+    }
+
+    @Override
+    public long work() {
+        return work + result.comparisons() + operand.comparisons() + counts.work();
+    }
+
+    @Override
+    public void tidy() {
+        if (youngCells > MOST_YOUNG_CELLS) {
+            dropYoung();
+        }
+    }
+
+    private void dropYoung() {
+        young.clear();
+        youngCells = 0;
+    }
+
+    @Override
+    public double garbage(long roots) {
+        return interned.garbage(roots);
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return interned.isCrowded();
+    }
+
+    @Override
+    public void collect(List<ClockSets> siblings, Roots roots, Crew crew) {
+        siblings.forEach(sibling -> ((ZoneStore) sibling).dropYoung());
+        interned.collect(roots, crew);
+    }
+
+    @Override
+    public void leave() {
+        dropYoung();
+    }
+}

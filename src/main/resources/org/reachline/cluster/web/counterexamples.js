@@ -1,7 +1,7 @@
 // Chooses one of a result's findings, and shows its counterexample.
 import { jobAddress, remember } from "./address.js";
 import { get, jobPath, PermanentError, REFRESH_MILLIS } from "./api.js";
-import { count, element } from "./dom.js";
+import { element } from "./dom.js";
 import { timeline } from "./timeline.js";
 import {
   age,
@@ -13,6 +13,7 @@ import {
   someNames,
   undecidedName,
   urgency,
+  withStates,
 } from "./verdicts.js";
 
 const MOST_LINKS = 12;
@@ -66,7 +67,7 @@ export function counterexamples(job, result, asked) {
     const row = result.configurations?.find(({ name }) => name === asked.configuration);
     const { finding, words } = row ? judgeOfResult(result)(row) : {};
     if (finding) show(finding);
-    else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. `, ...besides(job, result));
+    else if (row) say(`${row.name}: ${words}${withStates(row)}. `, ...besides(job, result));
     else say(`This revision has no verdict on a configuration called ${asked.configuration}.`);
   } else if (findings.size) {
     show(options[0].value);

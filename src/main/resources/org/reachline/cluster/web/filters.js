@@ -3,7 +3,7 @@ import { get } from "./api.js";
 import { element } from "./dom.js";
 import { needsAttention } from "./standing.js";
 
-const STATUSES = ["queued,running", "complete", "stopped", "invalid", "refused", "failed", "cancelled"];
+const STATUSES = ["queued,running", "complete", "decided", "stopped", "invalid", "refused", "failed", "cancelled"];
 const AGES = { "12h": "Last 12 hours", "24h": "Last 24 hours", "72h": "Last 3 days", "168h": "Last week" };
 const HOUR_MILLIS = 3600000;
 const PAGE_JOBS = 1000;

@@ -27,6 +27,7 @@ import {
   judgeOfResult,
   needsALook,
   propertyFailures,
+  someNames,
   undecidedName,
 } from "./verdicts.js";
 
@@ -87,6 +88,9 @@ export function jobView(root, job, choice) {
       ...section("Undecided", result.undecided, () => undecided(job, result)),
       ...section("Properties", result.properties, () => properties(job, result)),
       ...section("Configurations", result.configurations, () => configurations(job, result)),
+      ...section("Warnings that only a count can settle", result.unjudged_warnings, () =>
+        list(result.unjudged_warnings),
+      ),
       ...section("Warnings", result.warnings, () => list(result.warnings.map(warning))),
     );
     return true;
@@ -97,19 +101,22 @@ function section(title, items, content) {
   return items?.length ? [element("h2", {}, title), element("div", { className: "scroll" }, content())] : [];
 }
 
-function totals({ states, edges, work }) {
+function totals({ status, states, edges, work }) {
+  if (status === "decided") return ` without a count, ${duration(work.seconds * 1000)}`;
   if (states === undefined) return "";
   const counts = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])];
   return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
 }
 
-function progress({ states, frontier, judging }) {
+function progress({ states, frontier, judging, verdicts }) {
   return element(
     "div",
     { className: "tiles" },
     tile(number(states), "states so far"),
     tile(number(frontier), "frontier"),
     judging ? tile(`${judging.number} of ${judging.total}`, `judging ${judging.property ?? "a property"}`) : "",
+    verdicts ? tile(number(verdicts.passed), `verdicts hold, ${number(verdicts.open)} are open`) : "",
+    verdicts?.failed ? tile(number(verdicts.failed), `failed: ${someNames(verdicts.findings)}`, "deadlock") : "",
   );
 }
 
@@ -153,7 +160,7 @@ function properties(job, result) {
   const formerValue = ({ name, configuration }) =>
     result.against?.grown?.find((one) => one.name === name && one.configuration === configuration)?.from;
   const holding = (property) => {
-    const { name, configuration, value, least } = property;
+    const { name, configuration, value, least, at_most, at_least, proved_by } = property;
     const former = formerValue(property);
     const words = `holds${configuration ? ` in ${configuration}` : ""}`;
     return [
@@ -162,7 +169,14 @@ function properties(job, result) {
         job,
         former === undefined ? { kind: "ok", words } : { kind: "violated", words: `${words}, but has grown` },
       ),
-      [valueWords(value, former), least !== undefined && `least ${least}`].filter(Boolean).join(", "),
+      [
+        at_most === undefined ? valueWords(value, former) : `at most ${at_most}`,
+        least !== undefined && `least ${least}`,
+        at_least !== undefined && `at least ${at_least}`,
+        proved_by && `decided by: ${proved_by}`,
+      ]
+        .filter(Boolean)
+        .join(", "),
     ];
   };
   const failed = (failure) => {
@@ -201,8 +215,8 @@ function configurations(job, result) {
   const rows = result.configurations.map((row) => [
     rowHeading(row.name),
     verdictBadge(job, judge(row)),
-    numberCell(row.states),
-    numberCell(row.edges),
+    numberCell(row.states ?? null),
+    numberCell(row.edges ?? null),
     { stored: "reused", none: "" }[row.reuse.source] ?? row.reuse.source,
   ]);
   return table("configurations", ["Configuration", "Verdict", "States", "Edges", "Answer"], rows);

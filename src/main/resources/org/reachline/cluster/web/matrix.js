@@ -3,7 +3,7 @@ import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
 import { optionsLine } from "./questions.js";
 import { allFindings, hasFindings, isQuery, leavesUndecided, standing } from "./standing.js";
-import { findingLinks, isPending, judgeOfListed, needsALook, ofWholeModel, VERDICTS } from "./verdicts.js";
+import { findingLinks, isPending, judgeOfListed, needsALook, ofWholeModel, VERDICTS, withStates } from "./verdicts.js";
 
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
@@ -46,7 +46,7 @@ function columns(jobs) {
 
 function row(job, names) {
   const verdicts = new Map(job.verdicts.map((verdict) => [verdict.name, verdict]));
-  const states = job.verdicts.reduce((sum, verdict) => sum + BigInt(verdict.states), 0n);
+  const states = job.verdicts.reduce((sum, verdict) => sum + BigInt(verdict.states ?? 0), 0n);
   const judge = judgeOfListed(job);
   const cells =
     !isQuery(job) && job.verdicts.some(({ name }) => names.has(name))
@@ -59,7 +59,7 @@ function row(job, names) {
     status(job),
     element("bdi", {}, job.owner),
     date(job.submitted_millis),
-    numberCell(isPending(job) ? job.progress.states : states || null),
+    numberCell(isPending(job) ? job.progress.states : (job.status !== "decided" && states) || null),
     element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
     ...cells,
     element("td", { colSpan: 1 + names.size - cells.length }, isQuery(job) ? asked(job) : others(job, names, judge)),
@@ -70,7 +70,7 @@ function status(job) {
   const badge = (mood, words) => element("span", { className: `badge ${mood}` }, words);
   switch (standing(job)) {
     case "unanswered":
-      return badge("violated", job.status);
+      return badge("violated", job.status === "decided" ? "not counted" : job.status);
     case "query":
       return job.status === "complete" ? badge("unentered", "query") : badge("violated", `query, ${job.status}`);
     case "cancelled":
@@ -89,6 +89,8 @@ function status(job) {
     case "fine":
       return hasFindings(job) ? badge("known", "nothing new") : badge("ok", "ok");
     default:
+      if (job.progress.verdicts?.failed)
+        return badge("deadlock", `${job.status}, ${job.progress.verdicts.failed} failed`);
       return badge("unentered", job.status);
   }
 }
@@ -140,7 +142,7 @@ function others(job, names, judge) {
 
 function mark(job, verdict, judge) {
   const { kind, sign, words, finding } = judge(verdict);
-  const title = `${verdict.name}: ${words}, ${count(verdict.states, "state")}`;
+  const title = `${verdict.name}: ${words}${withStates(verdict)}`;
   const href = jobAddress(job.job, finding ? { finding } : { configuration: verdict.name });
   // The keyboard reaches the same links on the revision's page, without passing thousands of marks.
   const tabIndex = finding && kind !== "known" ? 0 : -1;

@@ -10,7 +10,8 @@ export function standing(job) {
   if (isPending(job)) return status;
   if (isQuery(job)) return "query";
   if (status === "cancelled") return status;
-  if (status !== "complete" && status !== "stopped") return "unanswered";
+  if (!["complete", "decided", "stopped"].includes(status)) return "unanswered";
+  if (status === "decided" && job.error && !hasFindings(job)) return "unanswered";
   if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
   if (job.undecided?.length && !against?.new.length) return "undecided";
   if (!against) return "fine";

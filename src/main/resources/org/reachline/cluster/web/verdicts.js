@@ -1,6 +1,6 @@
 // Names the verdicts and findings in the API's answers.
 import { jobAddress } from "./address.js";
-import { element, number } from "./dom.js";
+import { count, element, number } from "./dom.js";
 
 const MOST_NAMES = 5;
 
@@ -26,8 +26,17 @@ export function findingName({ kind, configuration, invariant, property, subject 
     .join(" ");
 }
 
-export function undecidedName({ name, configuration }) {
-  return findingName({ property: name, configuration });
+export function undecidedName({ kind, name, configuration }) {
+  return findingName({ kind, invariant: name, property: name, configuration });
+}
+
+// A configuration that was decided without a count has no states.
+export function withStates({ states }) {
+  return states === undefined ? "" : `, ${count(states, "state")}`;
+}
+
+function mayBeEntered({ states, entered }) {
+  return states === undefined ? entered !== false : states > 0;
 }
 
 // A property's name alone stands for all its failures, as it does in results that an earlier release stored.
@@ -88,9 +97,10 @@ export function ofWholeModel(failures, configurations) {
 }
 
 // What is undecided in the model as a whole may fail in any configuration that is entered.
-function bearsOn(undecided, { name, states }) {
-  const place = undecided.startsWith("tool_data ") ? undefined : / in (\S+)$/.exec(undecided)?.[1];
-  return place === undefined ? states > 0 : place === name;
+function bearsOn(undecided, configuration) {
+  const named = / in (\S+)$/.exec(undecided) ?? /^([^.\s]+)\./.exec(undecided);
+  const place = undecided.startsWith("tool_data ") ? undefined : named?.[1];
+  return place === undefined ? mayBeEntered(configuration) : place === configuration.name;
 }
 
 // Returns the first few of what may be thousands of names.
@@ -117,11 +127,11 @@ export function judgeOfResult(result) {
 // A property of the whole model may fail in any configuration that is entered, so none of them is then ok.
 function judgeWithoutFindings(configuration, { whole, against, undecided }) {
   if (undecided.some((name) => bearsOn(name, configuration))) return { kind: "undecided", ...VERDICTS.undecided };
-  if (configuration.states > 0 && whole.length) {
+  if (mayBeEntered(configuration) && whole.length) {
     const kind = whole.some((finding) => needsALook(finding, against)) ? "whole" : "known";
     return { kind, sign: VERDICTS.whole.sign, words: `${VERDICTS.whole.words} ${someNames(whole)}` };
   }
-  const kind = configuration.states > 0 ? "ok" : "unentered";
+  const kind = mayBeEntered(configuration) ? "ok" : "unentered";
   return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };
 }
 

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,10 +26,14 @@ import org.reachline.cluster.Submission;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.decide.Decider;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.testing.Comparisons;
 import org.reachline.testing.Models;
@@ -102,6 +107,31 @@ class HonestPageTest {
         assertThat(find(".configurations .badge").getText()).isEqualTo("the model as a whole fails cycle_time");
         find("#remark a").click();
         assertThat(find("#ending").getText()).contains("cycle_time");
+    }
+
+    @Test
+    void aDecidedModelShowsItsBoundsAndNoTickWhereAnInvariantIsOpen() {
+        Sources sources =
+                Models.sources(PRESS.replace("within 40", "within 40  invariant one : press.up + press.down == 1"));
+        Decider bound = (board, _) -> board.open().stream()
+                .filter(question -> !(question instanceof Question.InvariantHolds))
+                .forEach(question -> board.pass(question, new Ruling.Passed("by hand", 7L, null)));
+        CheckOptions tight = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1, false, 5_000);
+        jobs.submissions.put("job", new Submission("job", "ada", "job.tnces", sources, tight));
+        try (LocalChecker checker = new LocalChecker(store, Store.NONE, 1, 1 << 28, List.of(bound))) {
+            jobs.results.put(
+                    "job",
+                    checker.check("job.tnces", () -> ModelReader.parse(sources), tight)
+                            .result()
+                            .join());
+        }
+        open("");
+
+        assertThat(find(".matrix .mark").getText()).isEqualTo("?");
+        assertThat(find(".matrix tbody .badge").getText()).isEqualTo("not counted");
+        open("jobs/job");
+        assertThat(find(".properties.open").getText()).contains("Cell.one");
+        assertThat(find(".properties:not(.open)").getText()).contains("at most 7", "decided by: by hand");
     }
 
     @Test

@@ -33,6 +33,15 @@ public final class Failures {
         return cause.contains("Java heap space") || cause.contains("GC overhead limit exceeded");
     }
 
+    /** Whether a run has only lacked room, or met a limit on its work. That says nothing against the model, the program or this process. */
+    public static boolean isLimit(Throwable failure) {
+        return Completions.unwrap(failure) instanceof NoVerdictException none
+                && switch (none.reason()) {
+                    case STATE_LIMIT, OUT_OF_MEMORY, DISK_FULL, OVER_BUDGET, TOO_MANY_PATHS -> true;
+                    case UNBOUNDED, TOKEN_OVERFLOW, CANCELLED -> false;
+                };
+    }
+
     public static boolean isCancellation(Throwable failure) {
         return hasReason(failure, NoVerdictException.Reason.CANCELLED);
     }

@@ -3,6 +3,7 @@ package org.reachline.check;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.decide.Decisions;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.FailureWithWitnesses;
@@ -62,6 +63,9 @@ public interface TaskRun {
 
     /** Hears the verdicts so far of another run of the same task, so that it need not judge those claims. */
     default void takeVerdicts(List<Verdict> verdicts) {}
+
+    /** Hears what an earlier run of the deciders has found of the same model. */
+    default void takeDecisions(Decisions earlier) {}
 
     /** Tells, once it has answered, whether the other method may find paths for which this run had no room. */
     default boolean leavesPathsToRival() {

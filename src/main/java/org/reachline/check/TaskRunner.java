@@ -20,6 +20,18 @@ public interface TaskRunner {
         return start(task, options);
     }
 
+    default boolean hasDeciders() {
+        return false;
+    }
+
+    /**
+     * Starts the deciders on a whole model, if it {@link #hasDeciders}. The run's answers hold {@link Answer#decisions}. It is speculative
+     * until it is confirmed, or until the job's other tasks have proved long.
+     */
+    default TaskRun decide(ParsedModel model, CheckOptions options) {
+        throw new UnsupportedOperationException("it has no deciders");
+    }
+
     /**
      * Gives a witness for each {@link TaskRun#sightings sighting} of a run that is given up, with the paths that can be
      * found in some time.

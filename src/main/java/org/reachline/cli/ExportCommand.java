@@ -127,7 +127,7 @@ final class ExportCommand implements Callable<Integer> {
                 err().println(TextReport.of(
                         checked.result(),
                         () -> ModelReader.read(checked.sources().get())));
-                return checked.result() instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(checked.result());
+                return checked.result() instanceof Result.Unanswered none ? ExitCode.of(none) : ExitCode.NO_VERDICT;
             }
             String summary = Interruption.call(
                     deadline(options, complete.work().seconds()),

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ import org.reachline.platform.failure.Defects;
  *
  * <p>All that is posted is final, and users may see it at once. So a pass that rests on a guess is posted only when the guess is
  * proved, and none rests on a partial search. The methods that begin with {@code saw} take only what a real run of the whole model
- * has shown. If a proof and a real run contradict each other, the run stands, and the board is {@link #isContradicted}.
+ * has shown. If a proof and a real run contradict each other, the run stands, and the board drops all proofs.
  */
 public final class Board {
     private final ModelQuestions questions;
@@ -121,13 +122,16 @@ public final class Board {
         return hasFinding;
     }
 
-    /** Whether a decider has shown a defect, so that none of the passes can be trusted. */
+    /** Whether a decider has shown a defect, so that no proof is trusted. */
     public synchronized boolean isContradicted() {
         return contradicted;
     }
 
     /** Posts a proof. A second one can only tighten the bounds. A question that is not asked is ignored. */
     public synchronized void pass(Question question, Ruling.Passed proof) {
+        if (contradicted) {
+            return;
+        }
         switch (rulings.get(question)) {
             case null -> rule(question, proof);
             case Ruling.Passed first ->
@@ -152,8 +156,8 @@ public final class Board {
     }
 
     /**
-     * Replays a failure on the caller's thread, and then posts it. A shorter run replaces a longer one. The configurations on its
-     * way count as entered.
+     * Replays a failure on the caller's thread, and then posts it. A shorter run replaces a longer one. What it enters
+     * and fires counts as seen.
      *
      * @throws IllegalStateException if the run does not show the failure, which is a defect of the caller
      */
@@ -163,21 +167,31 @@ public final class Board {
         }
         new FailureReplay(questions, failure).verify(question);
         synchronized (this) {
-            for (Move move : failure.moves()) {
-                if (move instanceof Move.Reconfigure change) {
-                    sawEntered(questions
-                            .model()
-                            .switches()
-                            .get(change.switchIndex())
-                            .target());
-                }
-            }
+            sawRun(failure.moves());
             if (!(rulings.get(question) instanceof Ruling.Failed earlier)
                     || failure.moves().size() < earlier.moves().size()) {
                 hasFinding |= questions.isFindingIfFailed(question);
                 refute(question, failure);
             }
         }
+    }
+
+    private void sawRun(List<Move> moves) {
+        int configuration = questions.model().initial();
+        for (Move move : moves) {
+            switch (move) {
+                case Move.Fire step -> step.transitions().forEach(fired.get(configuration)::set);
+                case Move.Reconfigure change -> {
+                    configuration = questions
+                            .model()
+                            .switches()
+                            .get(change.switchIndex())
+                            .target();
+                    sawEntered(configuration);
+                }
+            }
+        }
+        IntStream.range(0, fired.size()).forEach(this::checkFirings);
     }
 
     public synchronized void sawEntered(int configuration) {
@@ -216,8 +230,10 @@ public final class Board {
 
     /** Posts the proof that some transitions fire in no state of a configuration. */
     public synchronized void provedNeverToFire(int configuration, BitSet transitions) {
-        neverFiring.get(configuration).or(transitions);
-        checkFirings(configuration);
+        if (!contradicted) {
+            neverFiring.get(configuration).or(transitions);
+            checkFirings(configuration);
+        }
     }
 
     public synchronized BitSet fired(int configuration) {
@@ -230,7 +246,9 @@ public final class Board {
 
     /** Posts the proof that some places of a configuration are bounded. The result lists all others. */
     public synchronized void provedBounded(int configuration, BitSet places) {
-        bounded.get(configuration).or(places);
+        if (!contradicted) {
+            bounded.get(configuration).or(places);
+        }
     }
 
     public synchronized BitSet bounded(int configuration) {
@@ -251,7 +269,12 @@ public final class Board {
         return List.copyOf(rebuilt.get(configuration));
     }
 
-    private void see(Question question) {
+    /** Returns what some work reads of the board at one moment. */
+    synchronized <T> T withoutChange(Supplier<T> reading) {
+        return reading.get();
+    }
+
+    synchronized void see(Question question) {
         if (!(rulings.get(question) instanceof Ruling.Seen)) {
             refute(question, new Ruling.Seen());
         }
@@ -287,9 +310,18 @@ public final class Board {
         }
     }
 
-    private void contradict(Object subject) {
+    synchronized void distrustProofs() {
+        contradicted = true;
+        rulings.values().removeIf(Ruling.Passed.class::isInstance);
+        neverFiring.forEach(BitSet::clear);
+        bounded.forEach(BitSet::clear);
+        onChange.run();
+    }
+
+    /** Says that a real run has shown the proof of something to be wrong. */
+    public synchronized void contradict(Object subject) {
         if (!contradicted) {
-            contradicted = true;
+            distrustProofs();
             Defects.note("a proof", new IllegalStateException("a real run contradicts the proof of " + subject));
         }
     }

@@ -22,8 +22,10 @@ public record Resources(IntSupplier cores, MemoryAccount memory, Store store) {
         return new Resources(() -> threads, new MemoryAccount(new MemoryPool(memoryBytes)), Store.NONE);
     }
 
-    /** Does some work for each item on the cores at hand, as {@link Parallel#map} does. The work does not call this again. */
+    /** Does some work for each item on the cores at hand, as {@link Parallel#map} does. Further items begin as cores come, and wait as they go. The work does not call this again. */
     public <T, R> List<R> map(List<T> items, Function<T, R> work) {
-        return Parallel.map(items, cores.getAsInt(), work);
+        CoreTurns turns = new CoreTurns(cores);
+        int threads = Math.max(cores.getAsInt(), Runtime.getRuntime().availableProcessors());
+        return Parallel.map(items, threads, item -> turns.take(() -> work.apply(item)));
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.decide;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Model;
@@ -8,6 +9,7 @@ import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 
 /** What is known of a question that is no longer open. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Ruling {
     /**
      * It holds in every run.

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.decide.KeepLoss;
+import org.reachline.decide.Question;
 import org.reachline.model.Configuration;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
@@ -59,6 +60,29 @@ final class BuiltInProperties {
         int index = furtherIndex(goal);
         List<KeepLoss> losses = lossesBySource.get(goal.configuration());
         return index >= 0 && index < losses.size() ? Optional.of(losses.get(index)) : Optional.empty();
+    }
+
+    /** Returns the goal of the watched model at which a question fails, if it has one that can be a finding or a planned end. */
+    Optional<Goal> goalOf(Question question) {
+        return Optional.ofNullable(
+                switch (question) {
+                    case Question.InvariantHolds(int where, int index) -> new Goal(Goal.Kind.INVARIANT, where, index);
+                    case Question.NoDeadlock(int where) -> new Goal(Goal.Kind.DEADLOCK, where, 0);
+                    case Question.NoStandstill(int where) -> new Goal(Goal.Kind.STANDSTILL, where, 0);
+                    case Question.NoTimeLock(int where) -> new Goal(Goal.Kind.TIME_LOCK, where, 0);
+                    case Question.NoKeepLoss keep ->
+                        new Goal(
+                                Goal.Kind.INVARIANT,
+                                keep.configuration(),
+                                model.configurations()
+                                                .get(keep.configuration())
+                                                .invariants()
+                                                .size()
+                                        + lossesBySource
+                                                .get(keep.configuration())
+                                                .indexOf(keep.loss()));
+                    default -> null;
+                });
     }
 
     /** Returns the instances whose state a switch can lose, in the model's order, given all witnesses of a complete check. */

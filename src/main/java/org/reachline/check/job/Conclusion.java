@@ -237,7 +237,7 @@ final class Conclusion {
         }
         TraceRoom room = new TraceRoom();
         OwnProperties ownProperties = new OwnProperties(
-                parsed.model(), judged, own, agenda.endsOfTraces(answers, exchanged.verdicts()), room);
+                parsed.model(), judged, own, agenda.endsOfTraces(answers, exchanged.verdicts()), room, true);
         Supplier<List<PropertyResult>> losses = lostEvents.failures(room);
         return new Verdicts(parsed, answers, agenda.counterexamples(found, room), ownProperties)
                 .result(

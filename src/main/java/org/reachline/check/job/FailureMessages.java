@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
@@ -26,13 +27,15 @@ import org.reachline.semantics.warning.Jams;
  * Says in a sentence how a property that a task has judged fails.
  *
  * @param end the last state of the trace, or null if that is left out
+ * @param measured whether all waits of a {@code leads to} were measured, so that a verdict without a value tells of an endless one
  */
 record FailureMessages(
         Interpreter interpreter,
         Jams jams,
         Property property,
         Verdict verdict,
-        @Nullable State end) {
+        @Nullable State end,
+        boolean measured) {
     private static final int MOST_CAUSES = 3;
 
     private enum Response {
@@ -60,6 +63,14 @@ record FailureMessages(
             return "the response need not come at all"
                     + advice(leads.response()).orElseGet(() -> causes(leads.response()));
         }
+        if (!measured) {
+            return "the response can miss its time, which is "
+                    + Joiner.on(" and ")
+                            .skipNulls()
+                            .join(
+                                    leads.least() > 0 ? "at least " + leads.least() : null,
+                                    leads.limit() == Claim.LeadsTo.NO_LIMIT ? null : "at most " + leads.limit());
+        }
         if (value == null && leads.limit() != Claim.LeadsTo.NO_LIMIT) {
             return response == Response.UNKNOWN
                     ? "the response can take any time, or need not come at all, and the limit is " + leads.limit()
@@ -82,8 +93,10 @@ record FailureMessages(
 
     /** Under fairness a response without a longest time may still be sure to come, and only the trace tells which. */
     private Response response(Claim.LeadsTo leads) {
-        boolean early = verdict.least() != null && verdict.least().longValueExact() < leads.least();
-        if (!leads.scope().hasFairness() || (!early && leads.limit() == Claim.LeadsTo.NO_LIMIT)) {
+        boolean early = measured
+                ? verdict.least() != null && verdict.least().longValueExact() < leads.least()
+                : leads.least() > 0;
+        if ((measured && !leads.scope().hasFairness()) || (!early && leads.limit() == Claim.LeadsTo.NO_LIMIT)) {
             return Response.NEED_NOT_COME;
         }
         return end == null

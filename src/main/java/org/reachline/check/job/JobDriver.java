@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -93,6 +95,12 @@ final class JobDriver implements Job {
     /** It has its result, which waits only for {@link #graphKept}. */
     private boolean finished;
 
+    /** The errors of the tasks that have failed for another cause than a limit. */
+    private final Set<String> errorsBeyondLimits = new HashSet<>();
+
+    /** Is null unless the job has failed at a limit. */
+    private volatile @Nullable FailedCount atLimit;
+
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
 
@@ -164,6 +172,12 @@ final class JobDriver implements Job {
 
     boolean ranOutOfHeap() {
         return ranOutOfHeap;
+    }
+
+    /** Returns what it has established, if it has failed only for want of time, memory or disk, or at a limit on its work. */
+    Optional<FailedCount> atLimit() {
+        return Optional.ofNullable(atLimit)
+                .filter(_ -> result.getNow(null) instanceof Result.Unanswered ended && ended.status() == Status.FAILED);
     }
 
     private void reachTimeLimit() {
@@ -387,9 +401,11 @@ final class JobDriver implements Job {
             requireNonNull(followUps).abandon(error);
             return inTimeLeft(this::complete);
         }
-        List<Counterexample> found =
-                List.copyOf(inTimeLeft(() -> agenda.counterexamples(findings)).values());
-        return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, found);
+        Map<Goal, Counterexample> found = inTimeLeft(() -> agenda.counterexamples(findings));
+        atLimit = errorsBeyondLimits.stream().anyMatch(error::startsWith)
+                ? null
+                : new FailedCount(agenda, properties, found);
+        return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, List.copyOf(found.values()));
     }
 
     private boolean concludesFromCover() {
@@ -462,6 +478,9 @@ final class JobDriver implements Job {
             return;
         }
         String cause = describe(part, failure);
+        if (!Failures.isLimit(failure)) {
+            errorsBeyondLimits.add(cause);
+        }
         agenda.explainUndecidedClaims(cause);
         if (soFar.isPresent()) {
             takeAnswer(part, soFar.orElseThrow());

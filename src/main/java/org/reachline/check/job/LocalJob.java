@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
@@ -13,9 +14,10 @@ import org.reachline.check.TaskRunner;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 
-/** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
+/** A job that waits its turn, reads its model, and then leaves the rest to a {@link DecidingDriver}. */
 public final class LocalJob implements Job {
     /** A model that is read so soon after the time limit may still have a stored answer. */
     private static final long READING_GRACE_MILLIS = 2_000;
@@ -26,6 +28,7 @@ public final class LocalJob implements Job {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     private final CompletableFuture<Void> read = new CompletableFuture<>();
+    private volatile Consumer<VerdictsSoFar> watcher = _ -> {};
     private volatile boolean hadTurn;
     private volatile boolean ranOutOfHeap;
 
@@ -35,6 +38,11 @@ public final class LocalJob implements Job {
         label = JobLabel.of(name, id, age).havingSpent(spent);
         this.model = model;
         this.options = options;
+    }
+
+    /** Says, before it begins, who is to hear of each verdict that comes before the result. */
+    public void showVerdictsTo(Consumer<VerdictsSoFar> listener) {
+        watcher = listener;
     }
 
     /** Has the executor read the model and start on its tasks. */
@@ -66,7 +74,9 @@ public final class LocalJob implements Job {
 
     private void startDriver(TaskRunner runner, Executor executor) {
         ParsedModel parsed = model.get();
-        JobDriver started = JobDriver.start(label, parsed, options, runner, executor);
+        DecidingDriver started =
+                new DecidingDriver(label, parsed, options, runner, executor, watcher, DecidingDriver.PATIENCE);
+        started.start();
         var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(last -> {
             ranOutOfHeap = started.ranOutOfHeap();

@@ -50,7 +50,7 @@ final class LostEvents {
     private final List<Witness> losses = new ArrayList<>();
     private final Map<Integer, String> unanswered = new TreeMap<>();
 
-    private record Loss(RequiredEvent event, Trace trace) {}
+    record Loss(RequiredEvent event, Trace trace) {}
 
     /** The answers cover the model's graph. */
     LostEvents(ParsedModel parsed, TaskPlan plan, List<PartAnswer> cover) {
@@ -133,13 +133,25 @@ final class LostEvents {
 
     /** Replays the paths, and asks for room for them. The failures, nearest first, can be had once all other traces have asked too. */
     Supplier<List<PropertyResult>> failures(TraceRoom room) {
+        return failures(
+                model,
+                losses.stream()
+                        .map(witness -> new Loss(eventOf(witness.goal()), traceOf(witness)))
+                        .toList(),
+                room);
+    }
+
+    /** Does the same for paths that have been replayed. */
+    static Supplier<List<PropertyResult>> failures(Model model, List<Loss> losses, TraceRoom room) {
         List<Loss> found = losses.stream()
-                .map(witness -> new Loss(eventOf(witness.goal()), traceOf(witness)))
                 .sorted(Comparator.comparingLong(loss -> loss.trace().length()))
                 .toList();
         found.forEach(loss -> room.ask(loss.trace()));
         return () -> found.stream()
-                .map(loss -> failure(loss, room.holds(loss.trace())))
+                .map(loss -> failure(
+                        loss,
+                        model.configurations().get(loss.event().configuration()).name(),
+                        room.holds(loss.trace())))
                 .toList();
     }
 
@@ -202,22 +214,22 @@ final class LostEvents {
         return new IllegalStateException("the path to the loss of " + event.input() + " does not replay");
     }
 
-    private PropertyResult failure(Loss loss, boolean withTrace) {
+    private static PropertyResult failure(Loss loss, String where, boolean withTrace) {
         RequiredEvent event = loss.event();
         Counterexample path = new Counterexample(
                 Counterexample.Kind.PROPERTY,
                 null,
                 PROPERTY.word(),
-                nameOf(event),
+                where,
                 withTrace ? loss.trace().entries() : List.of(),
                 withTrace ? null : TraceRoom.LEFT_OUT);
         return PropertyResult.failure(
                 PROPERTY.word(),
                 path,
-                nameOf(event),
+                where,
                 event.location(),
                 "the required event %s can be lost in %s: a step sends it, and no transition of %s fires on it; guard the sender, or add a transition for that case"
-                        .formatted(event.input(), nameOf(event), event.receiver()));
+                        .formatted(event.input(), where, event.receiver()));
     }
 
     private String nameOf(RequiredEvent event) {

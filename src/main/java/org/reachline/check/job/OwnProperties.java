@@ -38,6 +38,7 @@ final class OwnProperties {
     private final List<Property> properties;
     private final List<Verdict> verdicts;
     private final TraceRoom room;
+    private final boolean measured;
 
     /** The traces that were found. */
     private final IdentityHashMap<Property, Trace> traces = new IdentityHashMap<>();
@@ -48,13 +49,16 @@ final class OwnProperties {
      * Takes a verdict for each property, in the model's terms, and asks for room for their traces.
      *
      * @param ends the configurations in which some of the traces end, by the index of their properties
+     * @param measured whether a count has given the verdicts
      */
     OwnProperties(
             Model model,
             List<Property> properties,
             List<Verdict> verdicts,
             Map<Integer, Integer> ends,
-            TraceRoom room) {
+            TraceRoom room,
+            boolean measured) {
+        this.measured = measured;
         checkState(verdicts.size() == properties.size(), "a property has not been judged");
         this.verdicts = verdicts;
         this.room = room;
@@ -119,7 +123,9 @@ final class OwnProperties {
                 path == null ? property.configuration() : path.site(),
                 null,
                 verdict.holds() ? null : property.location(),
-                verdict.holds() ? null : new FailureMessages(interpreter, jams, property, verdict, end).message(),
+                verdict.holds()
+                        ? null
+                        : new FailureMessages(interpreter, jams, property, verdict, end, measured).message(),
                 List.of());
     }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.check.exchange.ClaimExchange;
@@ -135,6 +136,15 @@ final class PartClaims {
             answers.put(question, verdict(answer, asked++));
         }
         return answers;
+    }
+
+    /** Returns what a part has answered for the local claims, by their indexes. */
+    Map<Integer, Verdict> localVerdicts(PartAnswer answer) {
+        List<Integer> asked = asTheyAre(answer.part().configurations());
+        return IntStream.range(0, asked.size())
+                .filter(position -> claims.get(asked.get(position)).scope().isLocal())
+                .boxed()
+                .collect(Collectors.toMap(asked::get, position -> verdict(answer, position)));
     }
 
     /** A part that has run out of memory is asked again without its claims. */

@@ -247,6 +247,15 @@ final class TaskPlan {
                 : Optional.empty();
     }
 
+    /** Returns the complete answers of the groups that are known to be entered just where those answers start. */
+    List<PartAnswer> answersOfWholeGroups() {
+        return confirmations.byGroup().entrySet().stream()
+                .filter(group ->
+                        group.getValue().equals(possible.byGroup().get(group.getKey())) && isAnswered(group.getValue()))
+                .map(group -> requireNonNull(answers.get(group.getValue())))
+                .toList();
+    }
+
     List<PartAnswer> completeAnswers() {
         return answers.values().stream().filter(PartAnswer::complete).toList();
     }

@@ -16,7 +16,10 @@ import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.RunRole;
 import org.reachline.check.TaskRun;
+import org.reachline.check.deciding.Deciders;
+import org.reachline.check.deciding.ModelBytes;
 import org.reachline.compose.Composer;
+import org.reachline.decide.Decider;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
@@ -61,14 +64,25 @@ public final class Planner implements AutoCloseable {
     private final TaskAnswerer answerer;
     private final TaskHistory history;
     private final UndecidedOldModels oldModels;
+    private final Deciders deciders;
     private final Executor planners = ThreadPools.growing("plan-", STACK_BYTES);
 
     public Planner(Store store, MemoryPool memory) {
-        this(store, memory, LEAST_KEPT_MILLIS, LEAST_COMPOSED_MILLIS);
+        this(store, memory, Deciders.STANDARD);
+    }
+
+    public Planner(Store store, MemoryPool memory, List<Decider> deciders) {
+        this(store, memory, deciders, LEAST_KEPT_MILLIS, LEAST_COMPOSED_MILLIS);
     }
 
     Planner(Store store, MemoryPool memory, long leastKeptMillis, long leastComposedMillis) {
+        this(store, memory, Deciders.STANDARD, leastKeptMillis, leastComposedMillis);
+    }
+
+    private Planner(
+            Store store, MemoryPool memory, List<Decider> inOrder, long leastKeptMillis, long leastComposedMillis) {
         this.memory = memory;
+        deciders = new Deciders(inOrder, store, memory);
         results = new StoredResults(store);
         wholeGraphs = new WholeGraphs(new PartStore(store));
         answerer = new TaskAnswerer(
@@ -84,6 +98,10 @@ public final class Planner implements AutoCloseable {
 
     public UndecidedOldModels oldModels() {
         return oldModels;
+    }
+
+    public Deciders deciders() {
+        return deciders;
     }
 
     /** Whether these options let a task take the result of an identical one. A forced method is always run. */
@@ -160,6 +178,9 @@ public final class Planner implements AutoCloseable {
             RunRole role,
             List<Assignment.Member> members,
             Function<List<Assignment.Member>, Exploration> explorer) {
+        if (ModelBytes.isModel(task)) {
+            return deciders.start(task, options, members, planners);
+        }
         Supplier<Task> decoded = Suppliers.memoize(() -> CanonicalTask.decode(task));
         PlannedRun run = new PlannedRun(decoded, options, role, members, explorer);
         planners.execute(() -> {

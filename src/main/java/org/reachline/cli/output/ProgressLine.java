@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -43,7 +44,13 @@ public final class ProgressLine implements AutoCloseable {
     }
 
     static ProgressLine of(PrintWriter err, TicketTally tally) {
-        return new ProgressLine(err, tally::progress, tally::remark);
+        ProgressLine line = new ProgressLine(err, tally::progress, tally::remark);
+        var _ = line.timer.scheduleAtFixedRate(
+                () -> line.tell(tally.news()),
+                TERMINAL_PERIOD.toMillis(),
+                TERMINAL_PERIOD.toMillis(),
+                TimeUnit.MILLISECONDS);
+        return line;
     }
 
     /** Prints where the line stood. It is drawn again below. */
@@ -61,9 +68,16 @@ public final class ProgressLine implements AutoCloseable {
     /** Shows one check's progress until it has its result. */
     public static Result await(PrintWriter err, Ticket ticket) {
         TicketTally tally = new TicketTally(1);
-        tally.add(ticket);
+        tally.add(ticket, "the model");
         try (ProgressLine _ = of(err, tally)) {
             return ticket.result().join();
+        }
+    }
+
+    private synchronized void tell(List<String> news) {
+        if (!timer.isShutdown()) {
+            news.forEach(line -> print(err, line));
+            err.flush();
         }
     }
 

@@ -128,7 +128,7 @@ public final class Reporting {
     /** Each report is written when its result arrives, so that no result is kept behind the slowest model. A lost cluster ends the command. */
     private static CompletableFuture<Report> writeWhenDone(
             String job, Ticket ticket, ReportWriter writer, TicketTally tally) {
-        tally.add(ticket);
+        tally.add(ticket, job);
         return ticket.result().handle((result, failure) -> {
             tally.end(ticket, result);
             if (failure == null) {

@@ -23,6 +23,7 @@ import org.reachline.model.language.OldModel;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.NoVerdictException;
@@ -56,7 +57,7 @@ final class ClusterJob {
     }
 
     Engine.Driver start(Duration age) {
-        var _ = check(() -> read(sources.get()), age, spent, spec.options())
+        var _ = check(() -> read(sources.get()), age, spent, spec.options(), runner::show)
                 .thenCompose(this::compare)
                 .thenApply(JobEnding::of)
                 .thenApply(ending::complete)
@@ -107,12 +108,12 @@ final class ClusterJob {
         Supplier<Sources> old = Suppliers.memoize(() -> OldModel.of(sources.get()));
         return runner.oldModels()
                 .plan(old, spec.options().withoutFailFast())
-                .thenCompose(plan -> check(() -> read(old.get()), Duration.ZERO, spent, plan.options())
+                .thenCompose(plan -> check(() -> read(old.get()), Duration.ZERO, spent, plan.options(), _ -> {})
                         .thenCompose(plan.finish()));
     }
 
     private CompletableFuture<Result> checkFurther(Supplier<ParsedModel> model, CheckOptions options) {
-        return check(model, Duration.ZERO, Duration.ZERO, options);
+        return check(model, Duration.ZERO, Duration.ZERO, options, _ -> {});
     }
 
     private static ParsedModel read(Sources model) {
@@ -122,8 +123,13 @@ final class ClusterJob {
 
     /** Completes on the job's executor, unless that was too busy to begin it. A lack of heap or threads fails the future, since another node may have room. */
     private CompletableFuture<Result> check(
-            Supplier<ParsedModel> model, Duration age, Duration used, CheckOptions options) {
+            Supplier<ParsedModel> model,
+            Duration age,
+            Duration used,
+            CheckOptions options,
+            Consumer<VerdictsSoFar> watcher) {
         LocalJob job = new LocalJob(spec.model(), spec.id(), age, used, model, options);
+        job.showVerdictsTo(watcher);
         job.begin(runner, steps);
         var _ = cancelled.thenRun(job::cancel);
         return job.result()

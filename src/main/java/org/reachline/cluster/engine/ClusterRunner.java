@@ -20,6 +20,8 @@ import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.deciding.ModelBytes;
+import org.reachline.check.deciding.QuickCounts;
 import org.reachline.check.plan.AssembledRun;
 import org.reachline.check.plan.PlannedRace;
 import org.reachline.check.plan.Planner;
@@ -35,6 +37,7 @@ import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.failure.NoVerdictException;
@@ -46,6 +49,9 @@ import org.reachline.platform.failure.NoVerdictException;
 public final class ClusterRunner implements TaskRunner {
     /** The scope in which a job asks again if it wants a task's graph, and the run did not keep it. */
     private static final String KEEPING_GRAPH = "keeping the graph";
+
+    /** The deciders start wide on a large model whose job waits only for them, since their first seconds can use many cores. */
+    private static final Estimate DECIDING_A_LINE = new Estimate(10_000, 8);
 
     private final String job;
     private final Engine.TaskRequests requests;
@@ -121,6 +127,31 @@ public final class ClusterRunner implements TaskRunner {
         RemoteRun run = new RemoteRun(new Scoped(request, scope));
         run.ask(scope);
         return run;
+    }
+
+    @Override
+    public boolean hasDeciders() {
+        return true;
+    }
+
+    @Override
+    public TaskRun decide(ParsedModel model, CheckOptions options) {
+        byte[] task = ModelBytes.of(model);
+        Estimate estimate =
+                options.verdictsOnly() && !QuickCounts.isSmall(model.model()) ? DECIDING_A_LINE : Estimate.UNKNOWN;
+        TaskSpec spec =
+                TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal());
+        DecidingRequest request = new DecidingRequest(requests, open);
+        lookups.execute(() -> planner.deciders()
+                .stored(task, options)
+                .ifPresentOrElse(
+                        request.answer()::complete, () -> request.ask(spec, ClusterRunner::answerOf, lookups)));
+        return request;
+    }
+
+    /** Has the job's progress show these. */
+    void show(VerdictsSoFar verdicts) {
+        requests.show(verdicts);
     }
 
     @Override
@@ -212,7 +243,7 @@ public final class ClusterRunner implements TaskRunner {
         return switch (reply.ending()) {
             case TaskEnding.Answered answered -> {
                 Answer answer = answered.answer().unpack(Answer.class);
-                yield reply.shared() ? Answer.reusing(answer.outcome()) : answer;
+                yield reply.shared() ? answer.shared() : answer;
             }
             case TaskEnding.NoVerdict none -> throw none.toException();
             case TaskEnding.Overlapped(Packed task) -> throw new RunRequest.Overlap(task.unpack());

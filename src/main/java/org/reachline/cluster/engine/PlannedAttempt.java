@@ -91,7 +91,9 @@ public final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public void takeVerdicts(Packed interim) {
-        run.takeVerdicts(interim.unpack(Answer.class).outcome().verdicts());
+        Answer soFar = interim.unpack(Answer.class);
+        run.takeVerdicts(soFar.outcome().verdicts());
+        Optional.ofNullable(soFar.decisions()).ifPresent(run::takeDecisions);
     }
 
     @Override

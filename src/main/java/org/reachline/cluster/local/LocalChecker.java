@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +17,14 @@ import java.util.function.Supplier;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.TaskSpaces;
+import org.reachline.check.deciding.Deciders;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.UndecidedOldModels;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.engine.ClusterRunner;
+import org.reachline.decide.Decider;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -80,8 +83,12 @@ public final class LocalChecker implements AutoCloseable {
     }
 
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
+        this(data, store, threads, memoryBytes, Deciders.STANDARD);
+    }
+
+    public LocalChecker(Path data, Store store, int threads, long memoryBytes, List<Decider> deciders) {
         MemoryPool memory = MemoryPool.ofProcess(memoryBytes);
-        planner = new Planner(store, memory);
+        planner = new Planner(store, memory, deciders);
         explorer = new LocalExplorer(
                 data.resolve("checkpoints"), memory, new TaskSpaces(), new WholeGraphs(new PartStore(store)), threads);
         engine = new LocalEngine(planner::start, explorer::start, explorer::discard, memory);
@@ -142,8 +149,12 @@ public final class LocalChecker implements AutoCloseable {
         cluster.drive(
                 check.id(),
                 check.options(),
-                requests -> job.begin(
-                        new ClusterRunner(check.id(), requests, planner, Runnable::run), drivers.forNextJob(job::fail)),
+                requests -> {
+                    job.showVerdictsTo(requests::show);
+                    job.begin(
+                            new ClusterRunner(check.id(), requests, planner, Runnable::run),
+                            drivers.forNextJob(job::fail));
+                },
                 check.shown()::set);
         var _ = job.result()
                 .thenRunAsync(

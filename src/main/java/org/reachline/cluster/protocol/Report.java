@@ -3,6 +3,7 @@ package org.reachline.cluster.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -49,6 +50,9 @@ public sealed interface Report extends SessionMessage {
 
     /** A job no longer needs this answer. */
     record Withdraw(DriverId driver, String run) implements OfJob {}
+
+    /** A job that is under way knows more of its verdicts. */
+    record VerdictsKnown(DriverId driver, VerdictsSoFar verdicts) implements OfJob {}
 
     /** A job has its result. */
     record JobEnded(DriverId driver, JobEnding ending) implements OfJob {

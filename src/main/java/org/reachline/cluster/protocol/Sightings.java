@@ -50,7 +50,7 @@ public record Sightings(int count, Packed packed, @Nullable Packed interim, int 
     }
 
     private static int undecidedClaimsOf(Optional<Answer> interim) {
-        return interim.map(answer -> answer.outcome().undecidedClaims()).orElse(0);
+        return interim.map(Answer::openVerdicts).orElse(0);
     }
 
     /** An attempt that starts again from the beginning has met and judged less than the one before it. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.RunRole;
 import org.reachline.check.plan.RaceTerms;
 import org.reachline.model.canonical.TaskQuestions;
 import org.reachline.model.task.CheckOptions;
@@ -17,6 +18,7 @@ import org.reachline.model.task.Estimate;
  * @param race null unless the scheduler chooses the method. Its forecast then takes the place of the estimate.
  * @param claimNames what the job that asks calls the task's claims, for its progress
  * @param patient whether the job would rather hear of a run that answers some of its questions than have a new one made
+ * @param decides whether the task is a whole model for the deciders. Like a composition it has no checkpoint, and it uses the cores of one node.
  */
 public record TaskSpec(
         String run,
@@ -26,7 +28,8 @@ public record TaskSpec(
         @Nullable RaceTerms race,
         List<String> claimNames,
         TaskQuestions questions,
-        boolean patient) {
+        boolean patient,
+        boolean decides) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
     public static TaskSpec of(byte[] task, CheckOptions options, String scope, Estimate estimate) {
         return of(task, options, scope, estimate, false);
@@ -50,7 +53,22 @@ public record TaskSpec(
                 null,
                 List.of(),
                 TaskQuestions.NONE,
+                false,
                 false);
+    }
+
+    /** Returns the task of the deciders. No limit on a count bears on it. */
+    public static TaskSpec deciding(byte[] model, boolean reuse, String scope, Estimate estimate, boolean local) {
+        CheckOptions usual = CheckOptions.DEFAULT;
+        CheckOptions options =
+                new CheckOptions(reuse, usual.method(), 0, usual.maxStates(), false, usual.checkpointMillis());
+        TaskSpec plain = of(model, options, scope, estimate, local);
+        return new TaskSpec(plain.run, plain.task, options, estimate, null, List.of(), TaskQuestions.NONE, false, true);
+    }
+
+    /** Returns that of the task's first run. */
+    public RunRole firstRole() {
+        return decides ? RunRole.COMPOSITION : RunRole.forcedBy(options);
     }
 
     /** Returns what to expect of a composition, or else of a search. */
@@ -60,11 +78,11 @@ public record TaskSpec(
 
     /** Leaves the choice of method to the scheduler. */
     public TaskSpec raced(RaceTerms terms) {
-        return new TaskSpec(run, task, options, estimate, terms, claimNames, questions, patient);
+        return new TaskSpec(run, task, options, estimate, terms, claimNames, questions, patient, decides);
     }
 
     /** Adds what a job says about its request. */
     public TaskSpec asked(List<String> names, TaskQuestions asked, boolean patiently) {
-        return new TaskSpec(run, task, options, estimate, race, names, asked, patiently);
+        return new TaskSpec(run, task, options, estimate, race, names, asked, patiently, decides);
     }
 }

@@ -167,6 +167,11 @@ final class CoreSharing {
 
     private int mostCores(Run run, List<WorkerHost> usable, long nowMillis) {
         List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
+        if (run.task.spec.decides()) {
+            return run.attempt != null
+                    ? run.attempt.coordinator().cores()
+                    : allowed.stream().mapToInt(WorkerHost::cores).max().orElse(1);
+        }
         return allowed.size() == usable.size() && !fleet.local
                 ? Integer.MAX_VALUE
                 : Math.max(1, WorkerHost.coresOf(allowed));
@@ -206,7 +211,11 @@ final class CoreSharing {
                             .seatsFor(
                                     run,
                                     change.cores(),
-                                    Math.min(change.cores(), change.demand().coresForMemory(capacity)));
+                                    run.staysOnOneNode()
+                                            ? 1
+                                            : Math.min(
+                                                    change.cores(),
+                                                    change.demand().coresForMemory(capacity)));
             if (!seats.isEmpty()) {
                 attempts.start(run, seats, usable);
             }

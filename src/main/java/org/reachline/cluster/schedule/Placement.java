@@ -48,6 +48,10 @@ final class Placement {
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
         candidates.sort(Comparator.comparing(host -> !threads.containsKey(host)));
+        if (run.staysOnOneNode() && !candidates.isEmpty()) {
+            candidates.retainAll(Set.of(
+                    group.isEmpty() ? candidates.getFirst() : group.getFirst().host()));
+        }
         for (Iterator<WorkerHost> next = candidates.iterator(); missing > 0 && next.hasNext(); ) {
             WorkerHost host = next.next();
             int taken = Math.min(missing, room.applyAsInt(host));

@@ -111,6 +111,11 @@ final class Run {
         return lane != RunRole.SEARCH.lane();
     }
 
+    /** Whether the cores of other nodes are of no use to it. After a lack of memory it holds some all the same, and so gets a node to itself. */
+    boolean staysOnOneNode() {
+        return task.spec.decides() && !hasLackedMemory();
+    }
+
     /** Returns that of an attempt which starts now. */
     RunRole role() {
         return new RunRole(lane, composes() && task.race != null && task.race.seeksOrder());

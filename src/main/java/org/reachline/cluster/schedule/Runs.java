@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.reachline.check.RunRole;
 import org.reachline.check.plan.Planner;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobNotes;
@@ -94,7 +93,7 @@ final class Runs {
         AwaitedTask task = byName.computeIfAbsent(spec.run(), _ -> {
             AwaitedTask created = new AwaitedTask(spec, nowMillis);
             created.inheritedLoss = inheritedLosses.remove(spec.run());
-            Run first = created.run(RunRole.forcedBy(spec.options()).lane(), nowMillis);
+            Run first = created.run(spec.firstRole().lane(), nowMillis);
             checkpoints.newest(spec.run()).ifPresent(mark -> first.inherit(mark, nowMillis));
             awake.add(created);
             return created;

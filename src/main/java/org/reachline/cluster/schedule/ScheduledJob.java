@@ -14,11 +14,15 @@ import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.VerdictsSoFar;
 
 /** An unfinished job. What it has asked for outlives its driver. */
 final class ScheduledJob {
     /** A driver asks for all tasks that it may need as soon as it has looked for their answers in the store. */
     private static final long ASKING_MILLIS = 60_000;
+
+    /** Once a job's tasks under way have taken so much processor time, the deciders add only a fraction to it. */
+    private static final long LONG_COUNT_MILLIS = 60_000;
 
     final LedgerEntry entry;
     final JobOwner owner;
@@ -55,6 +59,10 @@ final class ScheduledJob {
 
     /** Whether a task has ended since that was last looked at. */
     boolean hasNews;
+
+    /** What its drivers have last said of them. */
+    @Nullable
+    VerdictsSoFar verdicts;
 
     long answeredStates;
     int endedTasks;
@@ -135,6 +143,16 @@ final class ScheduledJob {
     Progress progress() {
         return awaited.stream()
                 .map(task -> task.progress().withClaimNames(claimNames.getOrDefault(task.name(), List.of())))
-                .reduce(Progress.ofStates(answeredStates, 0), Progress::plus);
+                .reduce(Progress.ofStates(answeredStates, 0), Progress::plus)
+                .withVerdicts(verdicts);
+    }
+
+    /** Until then, the deciders of a job that wants counts have only cores that no count needs. */
+    void confirmDecidersOfLongCount() {
+        for (AwaitedTask task : awaited) {
+            if (task.spec.decides() && !task.confirmed) {
+                task.confirmed = progress().cpuMillis() >= LONG_COUNT_MILLIS;
+            }
+        }
     }
 }

@@ -206,6 +206,7 @@ public final class Scheduler {
         evacuation.review(now());
         orphans.review(drivers.driven() + drivers.undriven() > 0, now());
         drivers.review();
+        drivers.all().forEach(ScheduledJob::confirmDecidersOfLongCount);
         if (!takingOver) {
             keepers.review(now());
             drivers.endOverdue();
@@ -378,6 +379,7 @@ public final class Scheduler {
                         .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
+            case Report.VerdictsKnown known -> job.verdicts = known.verdicts();
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }

@@ -21,6 +21,7 @@ import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.VerdictsSoFar;
 
 /** A job that this worker drives, and all that the leader must be told of it. It lives on the environment's thread. */
 final class DrivenJob implements Engine.TaskRequests {
@@ -38,6 +39,7 @@ final class DrivenJob implements Engine.TaskRequests {
 
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
+    private Optional<Report> verdicts = Optional.empty();
 
     DrivenJob(DriverId id, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
         this.leaderlessMillis = leaderlessMillis;
@@ -106,6 +108,7 @@ final class DrivenJob implements Engine.TaskRequests {
             }
         });
         confirmed.forEach(run -> reports.accept(new Report.Confirm(id, run)));
+        verdicts.ifPresent(reports);
         ended.ifPresent(reports);
     }
 
@@ -130,6 +133,14 @@ final class DrivenJob implements Engine.TaskRequests {
     @Override
     public Optional<Answer> interim(String run) {
         return Optional.ofNullable(sighted.get(run)).flatMap(Sightings::unpackInterim);
+    }
+
+    @Override
+    public void show(VerdictsSoFar known) {
+        whileDriven(() -> {
+            verdicts = Optional.of(new Report.VerdictsKnown(id, known));
+            verdicts.ifPresent(reports);
+        });
     }
 
     @Override

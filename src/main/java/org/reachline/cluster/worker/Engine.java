@@ -15,6 +15,7 @@ import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.transport.Peer;
 
 /** Does a worker's real work, on threads of its own. No method blocks. */
@@ -98,6 +99,9 @@ public interface Engine extends TaskEngine {
         default long leaderlessMillis() {
             return 0;
         }
+
+        /** Has the job's progress show these from now on. */
+        default void show(VerdictsSoFar verdicts) {}
 
         void confirm(String run);
 

@@ -26,6 +26,13 @@ public final class ZeroTimeCycles {
                 && instant.unconditionalCycle().isEmpty();
     }
 
+    /** Whether the structure of a configuration leaves open that it gets the warning. */
+    public static boolean mayOccur(Model model, int index, Share share) {
+        Configuration configuration = model.configurations().get(index);
+        return hasTimers(configuration)
+                && new InstantTransitions(configuration, model.rules(), share.neverFired()).mayCycle();
+    }
+
     private static boolean hasTimers(Configuration configuration) {
         return Arrays.stream(configuration.clockStops()).anyMatch(stop -> stop > 0);
     }

@@ -26,7 +26,12 @@ final class OwnPropertiesInterruptionTest {
         Verdict failing =
                 new Verdict(false, null, new Verdict.Trace(0, List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
         Supplier<List<PropertyResult>> worded = () -> new OwnProperties(
-                        parsed.model(), parsed.properties(), Collections.nCopies(3, failing), Map.of(), new TraceRoom())
+                        parsed.model(),
+                        parsed.properties(),
+                        Collections.nCopies(3, failing),
+                        Map.of(),
+                        new TraceRoom(),
+                        true)
                 .results(Set.of());
 
         assertThat(worded.get())
@@ -69,7 +74,8 @@ final class OwnPropertiesInterruptionTest {
                                             .toList(),
                                     List.of(failing),
                                     Map.of(),
-                                    new TraceRoom())
+                                    new TraceRoom(),
+                                    true)
                             .results(Set.of()));
 
             assertThat(results.getFirst().holds()).isFalse();

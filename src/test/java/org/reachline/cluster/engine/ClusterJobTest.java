@@ -62,7 +62,7 @@ class ClusterJobTest {
         Engine.Driver driver = drive(ring(1), Duration.ofMillis(HOUR_MILLIS));
 
         assertThat(driver.ending()).succeedsWithin(Duration.ofMinutes(1));
-        assertThat(((Result.Unanswered) driver.ending().join().result().unpack(Result.class)).error())
+        assertThat(((Result.Decided) driver.ending().join().result().unpack(Result.class)).error())
                 .isEqualTo("the time limit of 3600 s has passed");
     }
 

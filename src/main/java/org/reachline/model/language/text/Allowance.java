@@ -31,6 +31,10 @@ public enum Allowance {
     /** What {@code deny} can name. */
     static final Set<Allowance> WARNINGS = Sets.immutableEnumSet(EnumSet.range(UNCONNECTED_INPUT, TIME_LOCK_UNDECIDED));
 
+    public boolean isWarning() {
+        return WARNINGS.contains(this);
+    }
+
     /** Returns the name that users write and see. */
     public String word() {
         return name().toLowerCase(Locale.ROOT);

@@ -1,0 +1,94 @@
+package org.reachline.check.deciding;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
+import com.google.common.primitives.Bytes;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.decide.Board;
+import org.reachline.decide.Decider;
+import org.reachline.decide.Decisions;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
+import org.reachline.decide.Resources;
+import org.reachline.decide.Ruling;
+import org.reachline.explore.Assignment;
+import org.reachline.model.Model;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.memory.JobBudget;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.store.Store;
+
+/** Some deciders, which run in their order, with the store and the memory of one process. Thread-safe. */
+public final class Deciders {
+    /** The cheapest come first. */
+    public static final List<Decider> STANDARD = List.of(Deciders::passUnconnectedConfigurations);
+
+    private static final String STORED = "the stored verdicts of a model";
+
+    private final List<Decider> inOrder;
+    private final Store store;
+    private final MemoryPool memory;
+
+    public Deciders(List<Decider> inOrder, Store store, MemoryPool memory) {
+        this.inOrder = inOrder;
+        this.store = store;
+        this.memory = memory;
+    }
+
+    /** Returns all that the deciders have found of the same {@link ModelBytes model} before, if they ran to their ends. May block. */
+    public Optional<Answer> stored(byte[] model, CheckOptions options) {
+        return options.reuse()
+                ? OptionalWork.attempt(
+                        STORED,
+                        () -> store.get(keyOf(model))
+                                .map(value -> Answer.of(Cbor.read(value, Decisions.class), Source.STORED)))
+                : Optional.empty();
+    }
+
+    /** Starts on a model, on a thread of the executor. It uses the threads of its group's first member. */
+    public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
+        DecidingRun run = new DecidingRun(inOrder, options.reuse() ? store : Store.NONE, memory, members);
+        threads.execute(() -> run.complete(() -> stored(model, options)
+                .orElseGet(() -> JobBudget.ofTask(model).call(() -> decide(model, options, run)))));
+        return run;
+    }
+
+    private Answer decide(byte[] model, CheckOptions options, DecidingRun run) {
+        Decisions found = run.decide(new ModelQuestions(ModelBytes.read(model)));
+        if (options.reuse() && run.isWhole()) {
+            var _ = OptionalWork.run(STORED, () -> store.put(keyOf(model), Cbor.write(found)));
+        }
+        return Answer.of(found, Source.PROVED);
+    }
+
+    /** Another build may read the bytes otherwise, decide more, or have mended a wrong proof. */
+    private static byte[] keyOf(byte[] model) {
+        return Bytes.concat(("decisions of " + Release.version() + "\n").getBytes(UTF_8), model);
+    }
+
+    private static void passUnconnectedConfigurations(Board board, Resources unused) {
+        Model model = board.questions().model();
+        List<List<Integer>> switches = model.switchesBySource();
+        Set<Integer> connected = ImmutableSet.copyOf(Traverser.<Integer>forGraph(source -> Lists.transform(
+                        switches.get(source),
+                        index -> model.switches().get(index).target()))
+                .breadthFirst(model.initial()));
+        IntStream.range(0, switches.size())
+                .filter(index -> !connected.contains(index))
+                .forEach(index ->
+                        board.pass(new Question.NeverEntered(index), new Ruling.Passed("no switch leads there")));
+    }
+}

@@ -1,0 +1,171 @@
+package org.reachline.check.deciding;
+
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.decide.Board;
+import org.reachline.decide.Decider;
+import org.reachline.decide.Decisions;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Resources;
+import org.reachline.explore.Assignment;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.Defects;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+
+/**
+ * One attempt of the deciders at a model, as its scheduler sees it. Its interim answer is what the board holds. It has no
+ * checkpoint: a later attempt is told that answer, and finds the finished proofs in the store. Thread-safe.
+ */
+final class DecidingRun implements TaskRun {
+    /** A changed board is copied no more often than this. */
+    private static final Duration LEAST_BETWEEN_INTERIMS = Duration.ofMillis(100);
+
+    private static final int MOST_USEFUL_CORES = 32;
+
+    private final List<Decider> deciders;
+    private final Store store;
+    private final MemoryPool pool;
+    private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    private final Queue<Decisions> inherited = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean changed = new AtomicBoolean(true);
+    private final Stopwatch sinceInterim = Stopwatch.createStarted();
+    private final Stopwatch sinceCharged = Stopwatch.createStarted();
+
+    private volatile @Nullable Board board;
+    private volatile MemoryAccount memory;
+    private volatile int cores;
+    private volatile boolean cancelled;
+
+    /** Whether no decider was cut short by a limit or a defect. Only the deciding thread uses it. */
+    private boolean whole = true;
+
+    /** The cores that it has held, times how long. */
+    private long heldCoreNanos;
+
+    private Optional<Answer> interim = Optional.empty();
+
+    DecidingRun(List<Decider> deciders, Store store, MemoryPool pool, List<Assignment.Member> members) {
+        this.deciders = deciders;
+        this.store = store;
+        this.pool = pool;
+        memory = new MemoryAccount(pool);
+        cores = Math.max(1, members.getFirst().threads());
+    }
+
+    /** Does the run's work on the calling thread. */
+    void complete(Supplier<Answer> work) {
+        try {
+            answer.complete(Interruption.call(() -> cancelled, work));
+        } catch (RuntimeException | Error failure) {
+            answer.completeExceptionally(cancelled ? Failures.cancelled() : Failures.cause(failure));
+        }
+    }
+
+    /**
+     * A decider that fails costs only what it would have found. A lack of memory is thrown once the others have had their turns, if
+     * anything is still open, since the scheduler may find more room.
+     */
+    Decisions decide(ModelQuestions questions) {
+        Board posted = new Board(questions, () -> changed.set(true));
+        board = posted;
+        Throwable shortage = null;
+        for (Decider decider : deciders) {
+            for (Decisions earlier; (earlier = inherited.poll()) != null; ) {
+                earlier.postTo(posted);
+            }
+            try (MemoryAccount own = new MemoryAccount(pool)) {
+                memory = own;
+                decider.decide(posted, new Resources(() -> cores, own, store));
+            } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+                Interruption.poll();
+                Defects.note("a decider", failure);
+                whole &= Failures.hasReason(failure, NoVerdictException.Reason.OVER_BUDGET);
+                shortage = Failures.isOutOfMemory(failure) ? failure : shortage;
+            }
+            Interruption.poll();
+        }
+        changed.set(true);
+        if (shortage != null && !posted.isDecided()) {
+            copyBoard(posted);
+            throw (NoVerdictException) Failures.cause(shortage);
+        }
+        whole &= !posted.isContradicted();
+        return Decisions.of(posted);
+    }
+
+    boolean isWhole() {
+        return whole;
+    }
+
+    @Override
+    public CompletableFuture<Answer> answer() {
+        return answer;
+    }
+
+    /** More nodes cannot give it more memory, so it reports no more than would have it moved to a larger group. */
+    @Override
+    public synchronized Progress progress() {
+        charge();
+        return new Progress(
+                0,
+                0,
+                Progress.Phase.DECIDING,
+                TimeUnit.NANOSECONDS.toMillis(heldCoreNanos),
+                MOST_USEFUL_CORES,
+                Math.min(memory.heldBytes(), pool.limitBytes() / 2));
+    }
+
+    @Override
+    public synchronized void resize(List<Assignment.Member> members) {
+        charge();
+        cores = Math.max(1, members.getFirst().threads());
+    }
+
+    private void charge() {
+        heldCoreNanos += cores * sinceCharged.elapsed().toNanos();
+        sinceCharged.reset().start();
+    }
+
+    @Override
+    public synchronized Optional<Answer> interim() {
+        Board posted = board;
+        if (posted != null && (interim.isEmpty() || sinceInterim.elapsed().compareTo(LEAST_BETWEEN_INTERIMS) >= 0)) {
+            copyBoard(posted);
+        }
+        return interim;
+    }
+
+    private synchronized void copyBoard(Board posted) {
+        if (changed.getAndSet(false)) {
+            interim = Optional.of(Answer.of(Decisions.of(posted), Source.PROVED));
+            sinceInterim.reset().start();
+        }
+    }
+
+    @Override
+    public void takeDecisions(Decisions earlier) {
+        inherited.add(earlier);
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+    }
+}

@@ -1,0 +1,361 @@
+package org.reachline.check.job;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.MoreExecutors;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.Job;
+import org.reachline.check.Result;
+import org.reachline.check.Source;
+import org.reachline.check.Status;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.check.deciding.QuickCounts;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.model.Property;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.VerdictsSoFar;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.OptionalWork;
+
+/**
+ * Takes one model to its result by the deciders and by a count, which a {@link JobDriver} takes. Its steps run one at a time on an
+ * executor, and it holds no thread while it waits.
+ *
+ * <p>Where counts are asked for, the count starts at once. The deciders follow only if it lasts, and on cores that nothing else wants,
+ * until the count has proved long or has met a limit. Where only verdicts are asked for, the deciders start at once, and the count
+ * follows if they leave something open. A model that may be quick to count has both from the start.
+ */
+final class DecidingDriver implements Job {
+    /** Most counts are over by then. */
+    private static final long COUNTS_HEAD_START_MILLIS = 2_000;
+
+    /** A count has this part of a time limit before the deciders compete with it. */
+    private static final int TIME_LIMIT_PER_HEAD_START = 4;
+
+    /** Once they are at work, the deciders have this long before a count competes with them. */
+    private static final long DECIDERS_HEAD_START_MILLIS = 60_000;
+
+    /** How long a faulty model's other verdicts are waited for, once no count is. */
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final long LOOK_MILLIS = 200;
+
+    /** Past the time limit, the replays of a result's traces have this long. */
+    private static final Duration GRACE = Duration.ofSeconds(2);
+
+    private final JobLabel label;
+    private final ParsedModel parsed;
+    private final CheckOptions options;
+    private final TaskRunner runner;
+    private final Executor executor;
+    private final Executor steps;
+    private final Consumer<VerdictsSoFar> watcher;
+    private final Duration patience;
+    private final Stopwatch age = Stopwatch.createStarted();
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+    /** Each is null until it has started. */
+    private volatile @Nullable JobDriver count;
+
+    private volatile @Nullable TaskRun deciding;
+    private volatile boolean ranOutOfHeap;
+
+    // Only steps use the rest.
+    private final Supplier<Board> board;
+
+    /** What the count has ended with, if that does not end the job. */
+    private @Nullable Result counted;
+
+    private boolean decidersEnded;
+    private boolean heardOfDeciders;
+    private boolean fromStore;
+    private boolean outOfTime;
+    private boolean runningOutOfPatience;
+    private @Nullable VerdictsSoFar shown;
+
+    DecidingDriver(
+            JobLabel label,
+            ParsedModel parsed,
+            CheckOptions options,
+            TaskRunner runner,
+            Executor executor,
+            Consumer<VerdictsSoFar> watcher,
+            Duration patience) {
+        this.label = label;
+        this.parsed = parsed;
+        this.options = options;
+        this.runner = runner;
+        this.watcher = watcher;
+        this.patience = patience;
+        this.executor = executor;
+        steps = MoreExecutors.newSequentialExecutor(executor);
+        board = Suppliers.memoize(() -> new Board(new ModelQuestions(parsed)));
+    }
+
+    void start() {
+        var _ = result.thenRun(this::withdraw);
+        if (!mayDecide()) {
+            startCount();
+            return;
+        }
+        long limitMillis =
+                options.timeLimitMillis() > 0 ? label.millisLeftOf(options.timeLimitMillis()) : Long.MAX_VALUE;
+        if (options.verdictsOnly()) {
+            step(() -> {
+                needDeciders();
+                if (QuickCounts.areLikely(parsed.model())) {
+                    startCount();
+                }
+            });
+        } else {
+            startCount();
+            after(Math.min(COUNTS_HEAD_START_MILLIS, limitMillis / TIME_LIMIT_PER_HEAD_START), this::startDeciders);
+        }
+        if (options.timeLimitMillis() > 0) {
+            after(limitMillis / TIME_LIMIT_PER_HEAD_START, this::needDeciders);
+            after(limitMillis, () -> outOfTime = true);
+        }
+    }
+
+    private boolean mayDecide() {
+        return runner.hasDeciders()
+                && !options.keepGraph()
+                && parsed.properties().stream().noneMatch(Property::isQuery);
+    }
+
+    @Override
+    public CompletableFuture<Result> result() {
+        return result;
+    }
+
+    @Override
+    public void cancel() {
+        finish(label.cancelled());
+    }
+
+    boolean ranOutOfHeap() {
+        return ranOutOfHeap
+                || Optional.ofNullable(count).map(JobDriver::ranOutOfHeap).orElse(false);
+    }
+
+    private void after(long millis, Runnable event) {
+        JobTimer.start(runner, millis, result, () -> step(event));
+    }
+
+    private void step(Runnable event) {
+        steps.execute(() -> {
+            try {
+                if (!result.isDone()) {
+                    Interruption.run(result::isDone, () -> {
+                        event.run();
+                        proceed();
+                    });
+                }
+            } catch (RuntimeException | Error failure) {
+                ranOutOfHeap |= failure instanceof OutOfMemoryError;
+                if (!result.isDone()) {
+                    finish(label.unanswered(Status.FAILED, Failures.describe(failure)));
+                }
+            }
+        });
+    }
+
+    private void startCount() {
+        if (count != null) {
+            return;
+        }
+        JobLabel timed = label.havingSpent(label.spent().plus(age.elapsed()));
+        JobDriver started = JobDriver.start(timed, parsed, options, runner, executor);
+        count = started;
+        withdrawIfEnded();
+        var _ = started.result().thenAccept(ended -> {
+            if (!mayDecide() || (deciding == null && started.atLimit().isEmpty())) {
+                finish(ended);
+            } else {
+                step(() -> takeCount(ended));
+            }
+        });
+    }
+
+    private void takeCount(Result ended) {
+        counted = ended;
+        atLimit().ifPresent(failed -> Interruption.run(Interruption.after(GRACE), () -> failed.postTo(board.get())));
+    }
+
+    private Optional<FailedCount> atLimit() {
+        return counted == null ? Optional.empty() : requireNonNull(count).atLimit();
+    }
+
+    private void needDeciders() {
+        startDeciders();
+        Optional.ofNullable(deciding).ifPresent(TaskRun::confirm);
+    }
+
+    private void startDeciders() {
+        if (deciding != null || decidersEnded) {
+            return;
+        }
+        Optional<TaskRun> started =
+                OptionalWork.attempt("the start of the deciders", () -> Optional.of(runner.decide(parsed, options)));
+        decidersEnded = started.isEmpty();
+        started.ifPresent(run -> {
+            deciding = run;
+            withdrawIfEnded();
+            var _ = run.answer()
+                    .whenComplete((answer, failure) -> step(() -> {
+                        (failure == null ? Optional.of(answer) : run.interim()).ifPresent(this::take);
+                        decidersEnded = true;
+                    }));
+            lookAgain();
+        });
+    }
+
+    private void lookAgain() {
+        CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                .execute(() -> step(this::look));
+    }
+
+    private void look() {
+        if (!decidersEnded) {
+            takeInterim();
+            lookAgain();
+        }
+    }
+
+    private void takeInterim() {
+        Optional.ofNullable(deciding)
+                .filter(_ -> !decidersEnded)
+                .flatMap(TaskRun::interim)
+                .ifPresent(this::take);
+    }
+
+    private void take(Answer answer) {
+        requireNonNull(answer.decisions()).postTo(board.get());
+        fromStore = answer.source() == Source.STORED;
+        if (!heardOfDeciders) {
+            heardOfDeciders = true;
+            after(DECIDERS_HEAD_START_MILLIS, () -> {
+                if (!board.get().hasFinding() && !board.get().isDecided()) {
+                    startCount();
+                }
+            });
+        }
+        VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
+        if (!known.equals(shown)) {
+            shown = known;
+            watcher.accept(known);
+        }
+    }
+
+    private void proceed() {
+        if (counted instanceof Result.Complete complete) {
+            proceedFrom(complete);
+        } else if (counted != null && atLimit().isEmpty()) {
+            finish(counted);
+        } else if (options.failFast() && hasFinding()) {
+            finish(decided().stoppedAtFirstFinding());
+        } else if (counted != null || options.verdictsOnly()) {
+            proceedWithoutCounts();
+        }
+    }
+
+    private boolean hasFinding() {
+        return ((heardOfDeciders || counted != null) && board.get().hasFinding())
+                || atLimit().filter(FailedCount::hasFinding).isPresent();
+    }
+
+    private void proceedFrom(Result.Complete complete) {
+        if (options.verdictsOnly() && !complete.undecided().isEmpty() && !decidersEnded && !outOfTime) {
+            return;
+        }
+        takeInterim();
+        finish(heardOfDeciders ? CountAgainstProofs.join(complete, decided()) : complete);
+    }
+
+    private void proceedWithoutCounts() {
+        if (outOfTime) {
+            // A count that is under way ends by itself, with what it has found.
+            if (count == null || counted != null) {
+                finishDecided();
+            }
+            return;
+        }
+        needDeciders();
+        if (hasFinding() && !runningOutOfPatience) {
+            runningOutOfPatience = true;
+            after(patience.toMillis(), this::finishDecided);
+        }
+        if (decidersEnded && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen()))) {
+            finishDecided();
+        } else if (decidersEnded) {
+            startCount();
+        }
+    }
+
+    private void finishDecided() {
+        takeInterim();
+        if (counted instanceof Result.Complete complete) {
+            finish(CountAgainstProofs.join(complete, decided()));
+        } else if (counted instanceof Result.Unanswered full
+                && Failures.isFullHeap(full.error())
+                && !board.get().isDecided()) {
+            // The job may be tried again with more room.
+            finish(full);
+        } else {
+            String limit = counted instanceof Result.Unanswered failed ? failed.error() : null;
+            BooleanSupplier late = outOfTime ? Interruption.after(GRACE) : () -> false;
+            finish(Interruption.call(
+                    late, () -> decided().result(whyOpen(limit), options.verdictsOnly() ? null : limit)));
+        }
+    }
+
+    private String whyOpen(@Nullable String limit) {
+        if (limit != null) {
+            return limit;
+        }
+        return outOfTime
+                ? options.timeLimitError()
+                : "the model has a finding, so its other verdicts had only %d s".formatted(patience.toSeconds());
+    }
+
+    private DecidedResult decided() {
+        return new DecidedResult(
+                label,
+                board.get(),
+                atLimit().map(FailedCount::found).orElse(Map.of()),
+                atLimit().map(FailedCount::shares).orElse(Map.of()),
+                fromStore);
+    }
+
+    private void finish(Result last) {
+        var _ = Interruption.shielded(() -> result.complete(last));
+    }
+
+    /** Work that starts while the job is being cancelled would otherwise be left running. */
+    private void withdrawIfEnded() {
+        if (result.isDone()) {
+            withdraw();
+        }
+    }
+
+    private void withdraw() {
+        Optional.ofNullable(deciding).ifPresent(TaskRun::cancel);
+        Optional.ofNullable(count).ifPresent(JobDriver::cancel);
+    }
+}

@@ -1,0 +1,117 @@
+package org.reachline.decide;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.task.Witness;
+
+/**
+ * All that a {@link Board} holds at one moment, in a form that can be sent and stored. It has a meaning only beside its model.
+ *
+ * @param rulings by the question's place in {@link ModelQuestions#all}
+ * @param configurations one for each of the model's
+ * @param largestSeen by property, as is the next
+ * @param open how many required questions are open
+ */
+public record Decisions(
+        Map<Integer, Ruling> rulings,
+        List<OfConfiguration> configurations,
+        Map<Integer, Long> largestSeen,
+        Map<Integer, Long> smallestSeen,
+        int open,
+        boolean contradicted) {
+    /** The first three are sets of transitions or places, as {@link java.util.BitSet#toByteArray} gives them. */
+    public record OfConfiguration(
+            byte[] fired, byte[] neverFiring, byte[] bounded, List<String> reused, List<String> rebuilt) {}
+
+    /** Returns what a board holds. The longest failures are left out if they have more moves than one result can show. */
+    public static Decisions of(Board board) {
+        return board.withoutChange(() -> {
+            List<Question> all = board.questions().all();
+            Map<Integer, Ruling> rulings = new TreeMap<>();
+            for (int index = 0; index < all.size(); index++) {
+                int place = index;
+                board.ruling(all.get(index)).ifPresent(ruling -> rulings.put(place, ruling));
+            }
+            dropLongestFailures(rulings);
+            Map<Integer, Long> largest = new TreeMap<>();
+            Map<Integer, Long> smallest = new TreeMap<>();
+            IntStream.range(0, board.questions().properties().size()).forEach(property -> {
+                board.largestSeen(property).ifPresent(value -> largest.put(property, value));
+                board.smallestSeen(property).ifPresent(value -> smallest.put(property, value));
+            });
+            return new Decisions(
+                    rulings,
+                    IntStream.range(
+                                    0,
+                                    board.questions().model().configurations().size())
+                            .mapToObj(index -> new OfConfiguration(
+                                    board.fired(index).toByteArray(),
+                                    board.neverFiring(index).toByteArray(),
+                                    board.bounded(index).toByteArray(),
+                                    board.reused(index),
+                                    board.rebuilt(index)))
+                            .toList(),
+                    largest,
+                    smallest,
+                    (int) board.open().stream()
+                            .filter(board.questions()::isRequired)
+                            .count(),
+                    board.isContradicted());
+        });
+    }
+
+    private static void dropLongestFailures(Map<Integer, Ruling> rulings) {
+        List<Integer> shortestFirst = rulings.keySet().stream()
+                .sorted(Comparator.comparingInt(index -> movesOf(rulings.get(index))))
+                .toList();
+        long moves = 0;
+        for (int index : shortestFirst) {
+            moves += movesOf(rulings.get(index));
+            if (moves > Witness.MAX_MOVES) {
+                rulings.remove(index);
+            }
+        }
+    }
+
+    private static int movesOf(@Nullable Ruling ruling) {
+        return ruling instanceof Ruling.Failed failure ? failure.moves().size() : 0;
+    }
+
+    /** Posts it all to a board of the same model, which replays the failures that are new to it. */
+    public void postTo(Board board) {
+        if (contradicted) {
+            board.distrustProofs();
+        }
+        rulings.forEach((index, ruling) -> post(board, board.questions().all().get(index), ruling));
+        for (int index = 0; index < configurations.size(); index++) {
+            post(board, index, configurations.get(index));
+        }
+        largestSeen.forEach(board::sawValue);
+        smallestSeen.forEach(board::sawValue);
+    }
+
+    private static void post(Board board, Question question, Ruling ruling) {
+        if (board.ruling(question).equals(Optional.of(ruling))) {
+            return;
+        }
+        switch (ruling) {
+            case Ruling.Passed proof -> board.pass(question, proof);
+            case Ruling.Failed failure -> board.fail(question, failure);
+            case Ruling.Seen _ -> board.see(question);
+        }
+    }
+
+    private static void post(Board board, int index, OfConfiguration known) {
+        board.sawFire(index, BitSet.valueOf(known.fired));
+        board.provedNeverToFire(index, BitSet.valueOf(known.neverFiring));
+        board.provedBounded(index, BitSet.valueOf(known.bounded));
+        known.reused.forEach(instance -> board.noteReuse(index, instance, true));
+        known.rebuilt.forEach(instance -> board.noteReuse(index, instance, false));
+    }
+}

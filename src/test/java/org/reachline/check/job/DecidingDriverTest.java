@@ -1,0 +1,309 @@
+package org.reachline.check.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Job;
+import org.reachline.check.Result;
+import org.reachline.check.Source;
+import org.reachline.check.Status;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.check.deciding.Deciders;
+import org.reachline.check.deciding.ModelBytes;
+import org.reachline.check.report.JUnitReport;
+import org.reachline.check.report.Json;
+import org.reachline.check.report.TextReport;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.decide.Decider;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.model.Move;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.failure.Defects;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.testing.ListingDecider;
+import org.reachline.testing.MemoryStore;
+import org.reachline.testing.Models;
+
+/** Runs hand-written deciders through a local check's scheduler, store and count. */
+@Timeout(120)
+class DecidingDriverTest {
+    /** It has too many transitions and too long delays to be counted before its deciders have ended. */
+    private static final String LINE = """
+            module Press {
+              place up = 1, down, spare
+              transition close : up[30, 41] -> down
+              transition open : down[50, 60] -> up
+              %s
+              invariant single : up + down == 1
+              property back : down leads to up within LIMIT
+            }
+            configuration Day { instance press : Press }
+            allow never_fires
+            """.formatted(IntStream.range(0, 100)
+            .mapToObj(index -> "transition idle%d : spare -> spare".formatted(index))
+            .collect(Collectors.joining("\n")));
+
+    private static final String SOUND = LINE.replace("LIMIT", "100");
+    private static final String LATE = LINE.replace("LIMIT", "55");
+    private static final CheckOptions VERDICTS_ONLY = CheckOptions.DEFAULT.withVerdictsOnly(true);
+    private static final CheckOptions TOO_FEW_STATES =
+            new CheckOptions(true, CheckOptions.Method.EXPLORE, 0, 1, false, 5_000);
+    private static final Question BACK = new Question.PropertyHolds(0);
+    private static final Decider ALL_BUT_PROPERTIES = new ListingDecider();
+    private static final Decider BOUND = (board, _) -> board.pass(BACK, new Ruling.Passed("by hand", 60L, null));
+    private static final Decider LATE_RUN = (board, _) -> board.fail(
+            BACK, new Ruling.Failed("by hand", List.of(new Move.Fire(30, List.of(0)), new Move.Fire(60, List.of(1)))));
+    private static final Decider ENDLESS = (_, _) -> {
+        while (true) {
+            Interruption.poll();
+            LockSupport.parkNanos(1_000_000);
+        }
+    };
+
+    @TempDir
+    Path data;
+
+    private final Store store = new MemoryStore();
+
+    @Test
+    void aModelThatIsWhollyDecidedIsNotCountedAndShowsATimeAsABound() {
+        Result.Decided result = (Result.Decided) check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND);
+
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.CLEAN);
+        assertThat(Json.write(result))
+                .contains("\"status\":\"decided\"", "\"at_most\":60,\"proved_by\":\"by hand\"", "\"entered\":true")
+                .doesNotContain("\"value\"");
+        assertThat(TextReport.of(result, () -> Models.parse(SOUND))).contains("at most 60", "by hand");
+        assertThat(result.work().exploredStates()).isZero();
+    }
+
+    @Test
+    void aBoundThatARunHasMetIsTheValue() {
+        Result.Decided result = (Result.Decided)
+                check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND, (board, _) -> board.sawValue(0, 60));
+
+        assertThat(result.properties().getLast().value()).isEqualTo(60);
+        assertThat(result.properties().getLast().atMost()).isNull();
+    }
+
+    @Test
+    void whatTheDecidersLeaveOpenIsCounted() {
+        assertThat(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES).status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aDeciderWithADefectCostsOnlyItsOwnVerdicts() {
+        Decider broken = (_, _) -> {
+            throw new IllegalStateException("broken");
+        };
+
+        assertThat(check(SOUND, VERDICTS_ONLY, broken, ALL_BUT_PROPERTIES, BOUND)
+                        .status())
+                .isEqualTo(Status.DECIDED);
+        assertThat(Defects.drain()).hasSize(1);
+    }
+
+    @Test
+    void aRevisionThatWasDecidedBeforeComesFromTheStore() {
+        var _ = check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND);
+        Result.Decided again = (Result.Decided) check(SOUND, VERDICTS_ONLY, ENDLESS);
+
+        assertThat(again.configurations().getFirst().reuse().source()).isEqualTo(Source.STORED);
+        assertThat(ExitCode.of(again)).isEqualTo(ExitCode.CLEAN);
+    }
+
+    @Test
+    void withoutReuseNoDeciderSeesTheStore() {
+        var _ = check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND);
+        List<Store> seen = new CopyOnWriteArrayList<>();
+        CheckOptions cold =
+                new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000_000, false, 5_000).withVerdictsOnly(true);
+        var _ = check(SOUND, cold, (_, resources) -> seen.add(resources.store()));
+
+        assertThat(seen).containsExactly(Store.NONE);
+    }
+
+    @Test
+    void aCountThatMeetsItsLimitKeepsTheVerdictsAndIsNoPass() {
+        Result.Decided result = (Result.Decided) check(SOUND, TOO_FEW_STATES, ALL_BUT_PROPERTIES, BOUND);
+
+        assertThat(result.error()).contains("states");
+        assertThat(result.undecided()).isEmpty();
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.NO_VERDICT);
+        assertThat(new String(
+                        JUnitReport.toXml(List.of(JUnitReport.of(result, () -> Models.parse(SOUND), false))), UTF_8))
+                .contains("errors=\"1\"", "not counted", "value: at most 60");
+    }
+
+    @Test
+    void aFindingOutweighsTheLimitOfTheCount() {
+        Result.Decided result = (Result.Decided) check(LATE, TOO_FEW_STATES, LATE_RUN);
+
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
+        assertThat(result.failedProperties()).singleElement().satisfies(failure -> {
+            assertThat(failure.message()).isEqualTo("the response can miss its time, which is at most 55");
+            assertThat(requireNonNull(failure.counterexample()).trace()).hasSize(2);
+        });
+        assertThat(result.undecidedNames()).contains("Day.press.single", "deadlock in Day");
+    }
+
+    @Test
+    void anUnboundedModelFailsWhateverIsDecided() {
+        Result result = check(
+                "module Source { place made  transition make : -> made }  configuration C { instance s : Source }",
+                CheckOptions.DEFAULT,
+                ENDLESS);
+
+        assertThat(result.status()).isEqualTo(Status.FAILED);
+    }
+
+    @Test
+    void aCountThatContradictsAProofStandsAndIsADefect() {
+        Result result =
+                check(LATE, VERDICTS_ONLY, (board, _) -> board.pass(BACK, new Ruling.Passed("wrongly", 55L, null)));
+
+        assertThat(Findings.of(result)).extracting(Finding::name).containsExactly("press.back in Day");
+        assertThat(Defects.drain()).singleElement().asString().contains("press.back");
+    }
+
+    @Test
+    void aBoundBelowTheCountedValueIsADefect() {
+        Result result =
+                check(SOUND, VERDICTS_ONLY, (board, _) -> board.pass(BACK, new Ruling.Passed("wrongly", 59L, null)));
+
+        assertThat(((Result.Complete) result).properties().getLast().value()).isEqualTo(60);
+        assertThat(Defects.drain()).hasSize(1);
+    }
+
+    @Test
+    void aSmallModelDoesNotWaitForItsDeciders() {
+        assertThat(check(Models.PUSHER, VERDICTS_ONLY, ENDLESS).status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void failingFastStopsAtTheFirstFindingOfADecider() {
+        CheckOptions hasty =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000_000, true, 5_000).withVerdictsOnly(true);
+
+        assertThat(((Result.Stopped) check(LATE, hasty, LATE_RUN, ENDLESS))
+                        .counterexample()
+                        .property())
+                .isEqualTo("press.back");
+    }
+
+    @Test
+    void theTimeLimitEndsTheDecidersWithWhatTheyHave() {
+        Result.Decided result = (Result.Decided) check(SOUND, VERDICTS_ONLY.within(4_000), ALL_BUT_PROPERTIES, ENDLESS);
+
+        assertThat(result.undecided())
+                .singleElement()
+                .satisfies(open -> assertThat(open.message()).contains("time limit"));
+        assertThat(result.deadlock()).isFalse();
+    }
+
+    @Test
+    void aFindingShowsInTheProgressLongBeforeTheResult() {
+        try (LocalChecker checker = checker(LATE_RUN, ENDLESS)) {
+            Job job = checker.check("model", () -> parse(LATE), VERDICTS_ONLY);
+            while (Stream.ofNullable(job.progress().verdicts()).allMatch(known -> known.failed() == 0)) {
+                LockSupport.parkNanos(10_000_000);
+            }
+
+            assertThat(requireNonNull(job.progress().verdicts()).findings()).containsExactly("press.back in Day");
+            assertThat(job.result()).isNotDone();
+        }
+    }
+
+    @Test
+    void aLoneModelsDecidersGetAllIdleCores() {
+        Decider waitingForCores = (_, resources) -> {
+            while (resources.cores().getAsInt() < 2) {
+                Interruption.poll();
+                LockSupport.parkNanos(1_000_000);
+            }
+        };
+
+        assertThat(check(SOUND, VERDICTS_ONLY, waitingForCores, ALL_BUT_PROPERTIES, BOUND)
+                        .status())
+                .isEqualTo(Status.DECIDED);
+    }
+
+    @Test
+    void aFaultyModelsOtherVerdictsAreAwaitedOnlyForAWhile() {
+        ParsedModel parsed = parse(LATE);
+        Deciders deciders = new Deciders(List.of(LATE_RUN, ENDLESS), Store.NONE, new MemoryPool(1));
+        TaskRunner runner = new TaskRunner() {
+            @Override
+            public TaskRun start(byte[] task, CheckOptions options) {
+                throw new AssertionError("nothing is to be counted");
+            }
+
+            @Override
+            public boolean hasDeciders() {
+                return true;
+            }
+
+            @Override
+            public TaskRun decide(ParsedModel model, CheckOptions options) {
+                return deciders.start(
+                        ModelBytes.of(model),
+                        options,
+                        List.of(new Assignment.Member(LocalExplorer.SELF, 1)),
+                        ThreadPools.SHARED);
+            }
+        };
+        DecidingDriver driver = new DecidingDriver(
+                JobLabel.of("model", "job", Duration.ZERO),
+                parsed,
+                VERDICTS_ONLY,
+                runner,
+                Runnable::run,
+                _ -> {},
+                Duration.ofSeconds(1));
+        driver.start();
+        Result.Decided result = (Result.Decided) driver.result().join();
+
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
+        assertThat(result.undecided())
+                .isNotEmpty()
+                .allMatch(open -> open.message().contains("had only 1 s"));
+    }
+
+    private Result check(String text, CheckOptions options, Decider... deciders) {
+        try (LocalChecker checker = checker(deciders)) {
+            return checker.check("model", () -> parse(text), options).result().join();
+        }
+    }
+
+    private LocalChecker checker(Decider... deciders) {
+        return new LocalChecker(data, store, 2, 256L << 20, List.of(deciders));
+    }
+
+    private static ParsedModel parse(String text) {
+        return ModelReader.parse(Models.sources(text));
+    }
+}

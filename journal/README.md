@@ -23,6 +23,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Composition and exploration as two scheduled runs](two-scheduled-runs.md)
 - [Where the night's gain comes from](where-the-nights-gain-comes-from.md)
 - [What a night spends beside composing](a-nights-overheads.md)
+- [Verdicts before counts](verdicts-before-counts.md)
 - [Exporting graphs](exporting-graphs.md)
 - [The graph in parts](graph-in-parts.md)
 - [Exporting in blocks](exporting-in-blocks.md)

@@ -63,7 +63,7 @@ record Obligation(
         boolean covers(Extent other);
     }
 
-    /** The range that a time or a sum of tokens must stay in. A narrower one asks more. */
+    /** The range that a sum of tokens must stay in. A narrower one asks more. */
     record Bounds(long least, long limit) implements Extent {
         @Override
         public boolean covers(Extent other) {

@@ -2,6 +2,7 @@ package org.reachline.check.comparison;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -15,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.comparison.Easing.Question;
 import org.reachline.model.Property;
@@ -27,7 +29,10 @@ final class PropertyEasings {
     private final CheckedModel old;
     private final CheckedModel revised;
     private final ListMultimap<HashCode, Property> oldByMeaning;
+    private final ListMultimap<Site, Property> oldBySite = ArrayListMultimap.create();
     private final Map<String, HashCode> meanings;
+
+    private record Site(HashCode meaning, @Nullable String configuration) {}
 
     PropertyEasings(CheckedModel old, CheckedModel revised) {
         this.old = old;
@@ -40,6 +45,8 @@ final class PropertyEasings {
                         .filter(one -> one.configuration() == null || entered.contains(one.configuration()))
                         .iterator(),
                 one -> requireNonNull(oldMeanings.get(one.title())));
+        oldByMeaning.forEach(
+                (meaning, property) -> oldBySite.put(new Site(meaning, property.configuration()), property));
         meanings = meaningsByTitle(revised);
     }
 
@@ -53,11 +60,11 @@ final class PropertyEasings {
     /** Returns the old properties that say the same in its configuration, or in any if it is judged there for the first time. */
     private List<Property> counterparts(Property property) {
         HashCode meaning = meanings.get(property.title());
-        List<Property> alike = meaning == null ? List.of() : oldByMeaning.get(meaning);
-        List<Property> here = alike.stream()
-                .filter(one -> Objects.equals(one.configuration(), property.configuration()))
-                .toList();
-        return here.isEmpty() ? alike : here;
+        if (meaning == null) {
+            return List.of();
+        }
+        List<Property> here = oldBySite.get(new Site(meaning, property.configuration()));
+        return here.isEmpty() ? oldByMeaning.get(meaning) : here;
     }
 
     CompletableFuture<List<Loss>> losses(Easing easing) {

@@ -5,17 +5,20 @@ import static org.reachline.check.comparison.NetDigests.digest;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.HashCode;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.comparison.Obligation.Extent;
 import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.Claim;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.TokenCondition;
@@ -27,6 +30,23 @@ import org.reachline.semantics.warning.PropertyPlaces;
 final class PropertyObligations {
     private final CheckedModel side;
     private final Stream.Builder<Obligation> obligations = Stream.builder();
+
+    /** The bounds of a {@code leads to}. They are compared as real times if both models have a unit. */
+    private record Times(long least, long limit, @Nullable ClockUnit unit) implements Extent {
+        @Override
+        public boolean covers(Extent other) {
+            return other instanceof Times old
+                    && scaled(least, old).compareTo(old.scaled(old.least, this)) >= 0
+                    && (old.limit == Claim.LeadsTo.NO_LIMIT
+                            || (limit != Claim.LeadsTo.NO_LIMIT
+                                    && scaled(limit, old).compareTo(old.scaled(old.limit, this)) <= 0));
+        }
+
+        private BigInteger scaled(long time, Times other) {
+            return BigInteger.valueOf(time)
+                    .multiply(BigInteger.valueOf(unit == null || other.unit == null ? 1 : unit.micros()));
+        }
+    }
 
     /** A top-level {@code live} is content with any configuration, so each must have steps like those of some old one. */
     private record LiveAnywhere(List<LiveSteps> sites) implements Extent {
@@ -99,9 +119,10 @@ final class PropertyObligations {
         }
     }
 
-    private static Extent boundsOf(Claim claim) {
+    private Extent boundsOf(Claim claim) {
         return claim instanceof Claim.LeadsTo leads
-                ? new Obligation.Bounds(Math.max(leads.least(), 0), leads.limit())
+                ? new Times(
+                        Math.max(leads.least(), 0), leads.limit(), side.model().unit())
                 : Extent.WHOLE;
     }
 

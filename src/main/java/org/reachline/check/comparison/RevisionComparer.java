@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -167,7 +168,9 @@ public final class RevisionComparer {
                     Loss.lines(acceptances.remaining()),
                     undecided(),
                     names(lineChanged),
-                    same ? List.of() : grown(old, weakenings.unasked()),
+                    same || !Objects.equals(old.model().unit(), revised.model().unit())
+                            ? List.of()
+                            : grown(old, weakenings.unasked()),
                     acceptances.given(),
                     acceptances.suggested(),
                     doubt(fresh));

@@ -123,10 +123,12 @@ function progress({ states, frontier, judging, verdicts }) {
 function comparison(job, against, judgement) {
   const unsure = judgement?.verdict === "unsure" && judgement.reason;
   const nothing = judgement?.verdict === "nothing_new" ? "no finding" : "";
+  const accepted = (against.accepted ?? []).flatMap(({ changes }) => changes);
   const entries = [
     ["Unsure", unsure && element("span", { className: "doubt violated" }, unsure)],
     [against.error ? "Perhaps new" : "New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : nothing],
     ["Checks less", against.weakened?.length && list(against.weakened)],
+    ["Accepted", accepted.length && list(accepted)],
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
     ["Grown", against.grown?.length && list(against.grown.map(growth))],
     ["Edited", against.edits.length ? editList(job, against) : !against.error && "nothing that changes the meaning"],

@@ -90,6 +90,19 @@ final class AcceptancesTest extends WithGate {
         assertThat(gate.compare(old, revised, "B.calm").against().unchecked()).containsExactly("A.calm");
     }
 
+    @Test
+    void anAcceptedUnitHidesNoLooserBound() {
+        String old = """
+                unit 1s
+                module Lamp { place lit = 1  transition blink : lit[4s, 4s] -> lit }
+                configuration A { instance lamp : Lamp  property takt : lamp.blink leads to lamp.blink within 20s }
+                """;
+        String coarser = old.replace("unit 1s", "unit 2s");
+
+        assertThat(verdict(old, coarser, "unit")).isEqualTo(Verdict.NOTHING_NEW);
+        assertThat(verdict(old, coarser.replace("20s", "30s"), "unit")).isEqualTo(Verdict.UNSURE);
+    }
+
     private Verdict verdict(String old, String revised, String... accepted) {
         Result result = gate.compare(old, revised, accepted);
         return result.against().verdict(result.status());

@@ -30,6 +30,7 @@ import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Questions;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
@@ -647,6 +648,25 @@ class WebPageTest {
 
         find("main:not(.stale)");
         assertThat(find("#problem").getText()).isEmpty();
+    }
+
+    @Test
+    void anAcceptedChangeIsListed() {
+        String old = """
+                module Lamp { place lit = 1  transition blink : lit[1, 1] -> lit }
+                configuration A { instance lamp : Lamp  invariant one : lamp.lit <= 1 }
+                """;
+        Sources sources = Models.sources(old.replace("<= 1", "<= 2"))
+                .withAgainst(Models.sources(old))
+                .asking(Questions.NONE.accepting(List.of("one")));
+        addJob(sources);
+        JOBS.results.put("job", Comparisons.compared(JOBS.results.get("job"), resultOf(sources.against()), sources));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#against").getText())
+                .contains("Accepted\ninvariant one is changed in A")
+                .doesNotContain("Checks less");
     }
 
     @Test

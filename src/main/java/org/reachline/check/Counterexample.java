@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.language.text.Allowance;
 
 /**
@@ -16,6 +17,7 @@ import org.reachline.model.language.text.Allowance;
  * @param configuration where the trace ends; null only for a claim whose trace is left out and could end in several
  * @param loop the index of the entry from which the rest of the trace repeats for ever, if it does
  * @param traceLeftOut says why the trace is empty although the fault is reachable; null if the trace is whole
+ * @param unit what a wait of 1 stands for, if the model says
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Counterexample(
@@ -26,7 +28,8 @@ public record Counterexample(
         @Nullable String configuration,
         List<Entry> trace,
         @Nullable Integer loop,
-        @JsonProperty("trace_left_out") @Nullable String traceLeftOut) {
+        @JsonProperty("trace_left_out") @Nullable String traceLeftOut,
+        @Nullable ClockUnit unit) {
     public Counterexample(
             Kind kind,
             @Nullable String invariant,
@@ -34,7 +37,11 @@ public record Counterexample(
             String configuration,
             List<Entry> trace,
             @Nullable String traceLeftOut) {
-        this(kind, invariant, property, null, configuration, trace, null, traceLeftOut);
+        this(kind, invariant, property, null, configuration, trace, null, traceLeftOut, null);
+    }
+
+    public Counterexample withUnit(@Nullable ClockUnit other) {
+        return new Counterexample(kind, invariant, property, judgedIn, configuration, trace, loop, traceLeftOut, other);
     }
 
     /** What is wrong with the last state. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Location;
 import org.reachline.model.language.text.Allowance;
 
@@ -24,6 +25,7 @@ import org.reachline.model.language.text.Allowance;
  * @param atMost stands in place of the value if that is only bounded
  * @param atLeast the same for the shortest time
  * @param provedBy says how it was decided, unless that was by a count
+ * @param unit what 1 stands for in the times of a {@code leads to}, if the model says
  */
 public record PropertyResult(
         String name,
@@ -38,7 +40,8 @@ public record PropertyResult(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PropertyResult> further,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger atMost,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger atLeast,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String provedBy) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String provedBy,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClockUnit unit) {
     public PropertyResult {
         further = Objects.requireNonNullElse(further, List.of());
     }
@@ -65,6 +68,7 @@ public record PropertyResult(
                 location,
                 message,
                 further,
+                null,
                 null,
                 null,
                 null);
@@ -106,7 +110,8 @@ public record PropertyResult(
                 further,
                 most,
                 shortest,
-                how);
+                how,
+                unit);
     }
 
     public PropertyResult withPaths(@Nullable Counterexample path, List<PropertyResult> others) {
@@ -123,7 +128,26 @@ public record PropertyResult(
                 others,
                 atMost,
                 atLeast,
-                provedBy);
+                provedBy,
+                unit);
+    }
+
+    public PropertyResult withUnit(@Nullable ClockUnit other) {
+        return new PropertyResult(
+                name,
+                holds,
+                value,
+                least,
+                counterexample,
+                configuration,
+                subject,
+                location,
+                message,
+                further,
+                atMost,
+                atLeast,
+                provedBy,
+                other);
     }
 
     private PropertyResult withFurther(List<PropertyResult> others) {

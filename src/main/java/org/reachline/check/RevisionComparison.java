@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.language.Edits;
 import org.reachline.semantics.warning.Warning;
 
@@ -70,13 +71,19 @@ public record RevisionComparison(
      *
      * @param configuration where a local property is judged
      * @param to null if the value no longer has a bound
+     * @param unit that of both values, if they are times and the model states one
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Growth(
             String name,
             @Nullable String configuration,
             BigInteger from,
-            @Nullable BigInteger to) {}
+            @Nullable BigInteger to,
+            @Nullable ClockUnit unit) {
+        public Growth(String name, @Nullable String configuration, BigInteger from, @Nullable BigInteger to) {
+            this(name, configuration, from, to, null);
+        }
+    }
 
     /** One name of {@code --accept}, with the changes that it has accepted, in words. There may be none. */
     public record Acceptance(String name, List<String> changes) {}

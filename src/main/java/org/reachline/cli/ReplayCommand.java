@@ -104,7 +104,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
 
     private void show(Model model, Step step) {
-        print("Step %s, time %s: %s".formatted(step.number(), step.time(), step.action()));
+        print("Step %s, time %s: %s".formatted(step.number(), model.time(step.time()), step.action()));
         String configuration =
                 model.configurations().get(step.after().configuration()).name();
         print("  " + configuration + ": " + String.join(" ", Markings.describe(model, step.after())));

@@ -1,13 +1,13 @@
 package org.reachline.model;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.ImmutableMap;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,15 +54,25 @@ public record ClockUnit(long micros) {
 
     /** Writes so many units as a time that a model could state, or as the bare number if there is no unit. */
     public static String format(long units, @Nullable ClockUnit unit) {
-        if (unit == null) {
-            return Long.toString(units);
-        }
-        Map.Entry<String, Long> suffix = SUFFIXES.entrySet().stream()
-                .filter(entry -> unit.micros % entry.getValue() == 0)
+        return format(BigInteger.valueOf(units), unit);
+    }
+
+    public static String format(BigInteger units, @Nullable ClockUnit unit) {
+        return unit == null ? units.toString() : unit.inSuffixes(units) + unit.suffix();
+    }
+
+    /** Returns the longest of {@code us}, {@code ms}, {@code s}, {@code min} and {@code h} of which this is a whole number. */
+    public String suffix() {
+        return SUFFIXES.entrySet().stream()
+                .filter(entry -> micros % entry.getValue() == 0)
                 .findFirst()
-                .orElseThrow();
-        return BigInteger.valueOf(units).multiply(BigInteger.valueOf(unit.micros / suffix.getValue()))
-                + suffix.getKey();
+                .orElseThrow()
+                .getKey();
+    }
+
+    /** Returns the number that goes before the {@link #suffix} for so many units. */
+    public BigInteger inSuffixes(BigInteger units) {
+        return units.multiply(BigInteger.valueOf(micros / requireNonNull(SUFFIXES.get(suffix()))));
     }
 
     private static Optional<BigDecimal> microsIn(String time) {

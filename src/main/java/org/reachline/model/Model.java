@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Configurations, the switches between them, and the index of the configuration that the line starts in.
  *
- * @param unit what one unit of its clocks stands for. It only serves to show times, so a model that is derived for a task has
- *     none, like one whose text states none.
+ * @param unit what one unit of its clocks stands for. It only serves to show times, so a model that is derived for a task may
+ *     have none, like one whose text states none.
  */
 public record Model(
         List<Configuration> configurations,

@@ -204,6 +204,10 @@ public final class RevisionComparer {
 
     /** A value that is left out has no bound, unless the property now asks something else or the states were not counted. */
     private List<RevisionComparison.Growth> grown(CheckedModel old, Set<Finding> unasked) {
+        if (old.model().unit() != null
+                && !old.model().unit().equals(revised.model().unit())) {
+            return List.of();
+        }
         Map<String, BigInteger> earlier = new HashMap<>();
         for (PropertyResult property : old.properties()) {
             if (property.value() != null) {
@@ -216,7 +220,8 @@ public final class RevisionComparer {
             BigInteger to = property.value();
             boolean unbounded = revised.result instanceof Result.Complete && !unasked.contains(Finding.of(property));
             if (from != null && (to == null ? unbounded : to.compareTo(from) > 0)) {
-                grown.add(new RevisionComparison.Growth(property.name(), property.configuration(), from, to));
+                grown.add(new RevisionComparison.Growth(
+                        property.name(), property.configuration(), from, to, property.unit()));
             }
         }
         return grown;

@@ -80,12 +80,13 @@ final class Counterexamples {
                         ? Counterexample.Kind.PROPERTY
                         : Counterexample.Kind.INVARIANT;
         return new Counterexample(
-                kind,
-                kind == Counterexample.Kind.INVARIANT ? nameOf(goal) : null,
-                kind == Counterexample.Kind.PROPERTY ? nameOf(goal) : null,
-                model.configurations().get(goal.configuration()).name(),
-                trace == null ? List.of() : trace,
-                trace == null ? TraceRoom.LEFT_OUT : null);
+                        kind,
+                        kind == Counterexample.Kind.INVARIANT ? nameOf(goal) : null,
+                        kind == Counterexample.Kind.PROPERTY ? nameOf(goal) : null,
+                        model.configurations().get(goal.configuration()).name(),
+                        trace == null ? List.of() : trace,
+                        trace == null ? TraceRoom.LEFT_OUT : null)
+                .withUnit(model.unit());
     }
 
     private String nameOf(Goal goal) {

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.State;
@@ -73,22 +74,26 @@ record FailureMessages(
         }
         if (value == null && leads.limit() != Claim.LeadsTo.NO_LIMIT) {
             return response == Response.UNKNOWN
-                    ? "the response can take any time, or need not come at all, and the limit is " + leads.limit()
-                    : "the response comes, but can take any time, and the limit is " + leads.limit();
+                    ? "the response can take any time, or need not come at all, and the limit is " + time(leads.limit())
+                    : "the response comes, but can take any time, and the limit is " + time(leads.limit());
         }
         if (value == null || value.abs().compareTo(BigInteger.valueOf(leads.limit())) <= 0) {
             long least = requireNonNull(verdict.least()).longValueExact();
             return "the response can come after %s%s, and must take at least %s%s"
                     .formatted(
-                            least,
+                            time(least),
                             span(least),
-                            leads.least(),
+                            time(leads.least()),
                             response == Response.UNKNOWN ? "; it may also not come at all" : "");
         }
         return verdict.exactValue() == null
-                ? "the response can take %s or more, and the limit is %s".formatted(value.abs(), leads.limit())
+                ? "the response can take %s or more, and the limit is %s"
+                        .formatted(
+                                ClockUnit.format(
+                                        value.abs(), interpreter.model().unit()),
+                                time(leads.limit()))
                 : "the response can take %s%s, and the limit is %s"
-                        .formatted(value, span(value.longValueExact()), leads.limit());
+                        .formatted(time(value.longValueExact()), span(value.longValueExact()), time(leads.limit()));
     }
 
     /** Under fairness a response without a longest time may still be sure to come, and only the trace tells which. */
@@ -126,7 +131,11 @@ record FailureMessages(
     /** The trace ends with the last wait before the response. */
     private String span(long time) {
         long until = trace().moves().stream().mapToLong(Move::delay).sum();
-        return end == null ? "" : ", from time %s to %s of the trace".formatted(until - time, until);
+        return end == null ? "" : ", from time %s to %s of the trace".formatted(time(until - time), time(until));
+    }
+
+    private String time(long units) {
+        return interpreter.model().time(units);
     }
 
     /** Takes what no state may satisfy. A local {@code live} also has a part for the urgent switches. */

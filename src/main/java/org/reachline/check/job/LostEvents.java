@@ -149,6 +149,7 @@ final class LostEvents {
         found.forEach(loss -> room.ask(loss.trace()));
         return () -> found.stream()
                 .map(loss -> failure(
+                        model,
                         loss,
                         model.configurations().get(loss.event().configuration()).name(),
                         room.holds(loss.trace())))
@@ -214,15 +215,16 @@ final class LostEvents {
         return new IllegalStateException("the path to the loss of " + event.input() + " does not replay");
     }
 
-    private static PropertyResult failure(Loss loss, String where, boolean withTrace) {
+    private static PropertyResult failure(Model model, Loss loss, String where, boolean withTrace) {
         RequiredEvent event = loss.event();
         Counterexample path = new Counterexample(
-                Counterexample.Kind.PROPERTY,
-                null,
-                PROPERTY.word(),
-                where,
-                withTrace ? loss.trace().entries() : List.of(),
-                withTrace ? null : TraceRoom.LEFT_OUT);
+                        Counterexample.Kind.PROPERTY,
+                        null,
+                        PROPERTY.word(),
+                        where,
+                        withTrace ? loss.trace().entries() : List.of(),
+                        withTrace ? null : TraceRoom.LEFT_OUT)
+                .withUnit(model.unit());
         return PropertyResult.failure(
                 PROPERTY.word(),
                 path,

@@ -123,7 +123,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         List<Configuration> nets = IntStream.range(0, model.configurations().size())
                 .mapToObj(index -> model.configurations().get(index).withInvariants(invariants.apply(index)))
                 .toList();
-        return new Model(nets, model.switches(), model.rules(), model.initial());
+        return new Model(nets, model.switches(), model.rules(), model.initial(), model.unit());
     }
 
     /** Returns those deadlocks, standstills and violations of the canonical task that a test accepts in the model's terms. */

@@ -115,18 +115,19 @@ final class OwnProperties {
                 : Interruption.unlessInterrupted(() -> replay(property, trace)).orElse(null);
         Counterexample path = trace == null ? null : counterexample(property, trace, end);
         return new PropertyResult(
-                property.name(),
-                verdict.holds(),
-                verdict.exactValue(),
-                verdict.least(),
-                path,
-                path == null ? property.configuration() : path.site(),
-                null,
-                verdict.holds() ? null : property.location(),
-                verdict.holds()
-                        ? null
-                        : new FailureMessages(interpreter, jams, property, verdict, end, measured).message(),
-                List.of());
+                        property.name(),
+                        verdict.holds(),
+                        verdict.exactValue(),
+                        verdict.least(),
+                        path,
+                        path == null ? property.configuration() : path.site(),
+                        null,
+                        verdict.holds() ? null : property.location(),
+                        verdict.holds()
+                                ? null
+                                : new FailureMessages(interpreter, jams, property, verdict, end, measured).message(),
+                        List.of())
+                .withUnit(property.claim() instanceof Claim.LeadsTo ? model.unit() : null);
     }
 
     private State replay(Property property, Verdict.Trace trace) {
@@ -153,7 +154,8 @@ final class OwnProperties {
                         : model.configurations().get(end.configuration()).name(),
                 given ? named.entries() : List.of(),
                 given && trace.loop() != Verdict.Trace.NO_LOOP ? trace.loop() : null,
-                given ? null : TraceRoom.LEFT_OUT);
+                given ? null : TraceRoom.LEFT_OUT,
+                model.unit());
     }
 
     /** Returns where a trace that is not known must end, or null. That of a local property may leave its configuration. */

@@ -163,8 +163,8 @@ public final class AgainstText {
                 .formatted(
                         growth.name(),
                         growth.configuration() == null ? "" : " in " + growth.configuration(),
-                        Wording.number(growth.from()),
-                        growth.to() == null ? "no bound" : Wording.number(growth.to()));
+                        Wording.time(growth.from(), growth.unit()),
+                        growth.to() == null ? "no bound" : Wording.time(growth.to(), growth.unit()));
     }
 
     /** Returns the word that goes before a finding: is it new, in a changed line, or known? */

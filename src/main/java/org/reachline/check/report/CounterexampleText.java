@@ -59,7 +59,10 @@ final class CounterexampleText {
                 .mapToLong(Counterexample.Entry::delay)
                 .sum();
         return "%s, after %s, at time %s"
-                .formatted(title, Wording.count(counterexample.trace().size(), "step"), Wording.number(time));
+                .formatted(
+                        title,
+                        Wording.count(counterexample.trace().size(), "step"),
+                        Wording.time(time, counterexample.unit()));
     }
 
     static List<String> lines(Supplier<Playback> playback, Counterexample counterexample) {
@@ -121,7 +124,7 @@ final class CounterexampleText {
         long time = 0;
         for (Counterexample.Entry entry : counterexample.trace()) {
             time += entry.delay();
-            String[] row = {Wording.number(++count), Wording.number(time), Step.action(entry), ""};
+            String[] row = {Wording.number(++count), Wording.time(time, counterexample.unit()), Step.action(entry), ""};
             addUnlessLeftOut(table, counterexample, count, () -> table.add(row));
         }
         return table;
@@ -157,7 +160,7 @@ final class CounterexampleText {
         for (int row = 0; row < Math.max(fired.size(), changed.size()); row++) {
             table.add(
                     row == 0 ? Wording.number(step.number()) : "",
-                    row == 0 ? Wording.number(step.time()) : "",
+                    row == 0 ? Wording.time(step.time(), model.unit()) : "",
                     row < fired.size() ? fired.get(row) : "",
                     row < changed.size() ? changed.get(row) : "");
         }

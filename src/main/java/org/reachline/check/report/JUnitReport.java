@@ -13,7 +13,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +33,7 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Undecided;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Model;
 import org.reachline.semantics.warning.Warning;
 
@@ -248,8 +248,12 @@ public final class JUnitReport {
         List<String> failures = VerdictText.failures(property, against);
         String name = "property " + property.title();
         String measured = Stream.of(
-                        Map.entry("value: ", VerdictText.value(property, BigInteger::toString)),
-                        Map.entry("least: ", VerdictText.least(property, BigInteger::toString)),
+                        Map.entry(
+                                "value: ",
+                                VerdictText.value(property, time -> ClockUnit.format(time, property.unit()))),
+                        Map.entry(
+                                "least: ",
+                                VerdictText.least(property, time -> ClockUnit.format(time, property.unit()))),
                         Map.entry("decided by: ", Objects.requireNonNullElse(property.provedBy(), "")))
                 .filter(line -> !line.getValue().isEmpty())
                 .map(line -> line.getKey() + line.getValue())

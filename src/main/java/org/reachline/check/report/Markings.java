@@ -17,7 +17,8 @@ public final class Markings {
         for (int place = 0; place < places.size(); place++) {
             if (state.marking()[place] > 0) {
                 long clock = state.clocks()[place];
-                marked.add(tokens(state.marking()[place], places.get(place).name()) + (clock > 0 ? "@" + clock : ""));
+                marked.add(tokens(state.marking()[place], places.get(place).name())
+                        + (clock > 0 ? "@" + model.time(clock) : ""));
             }
         }
         return marked;

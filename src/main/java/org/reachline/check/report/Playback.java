@@ -63,7 +63,8 @@ public final class Playback {
                 return new End(
                         state,
                         moves,
-                        "entry %s is not an edge: wait %s, %s".formatted(step.number(), entry.delay(), step.action()));
+                        "entry %s is not an edge: wait %s, %s"
+                                .formatted(step.number(), model.time(entry.delay()), step.action()));
             }
             viewer.accept(step);
         }

@@ -20,6 +20,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.model.Claim;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.text.Allowance;
@@ -29,6 +30,7 @@ import org.reachline.model.language.text.Allowance;
  *
  * @param states how many reachable states satisfy the formula; null for a {@code live} or a {@code leads to}
  * @param holds the verdict on one of those, whose times are as in a {@link PropertyResult}
+ * @param unit that of its times and of the witness, which has none of its own since both are one object in JSON
  * @param undecided why the answer cannot be trusted, if there is a reason
  * @param witness leads to one of the states, or shows the failure; null if there is none
  */
@@ -42,6 +44,7 @@ public record QueryReport(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean holds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger value,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger least,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClockUnit unit,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message,
         BigInteger reachableStates,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided,
@@ -62,10 +65,15 @@ public record QueryReport(
                         counts ? null : answer.holds(),
                         counts ? null : answer.value(),
                         answer.least(),
+                        Optional.ofNullable(answer.counterexample())
+                                .map(Counterexample::unit)
+                                .orElse(answer.unit()),
                         counts ? null : answer.message(),
                         result.states(),
                         doubts(result),
-                        answer.counterexample(),
+                        Optional.ofNullable(answer.counterexample())
+                                .map(path -> path.withUnit(null))
+                                .orElse(null),
                         result.work()));
     }
 
@@ -94,8 +102,8 @@ public record QueryReport(
         if (message != null) {
             return "FAILS among " + all + ": " + message;
         }
-        return "holds among " + all + (value == null ? "" : ", longest time " + Wording.number(value))
-                + (least == null ? "" : ", shortest time " + Wording.number(least));
+        return "holds among " + all + (value == null ? "" : ", longest time " + Wording.time(value, unit))
+                + (least == null ? "" : ", shortest time " + Wording.time(least, unit));
     }
 
     /** The model is asked for only if there is a trace to tell. */
@@ -105,9 +113,10 @@ public record QueryReport(
         Wording.someLines(undecided).forEach(line -> lines.add("  " + line));
         if (witness != null) {
             lines.add("");
+            Counterexample path = witness.withUnit(unit);
             String where = witness.configuration() == null ? "" : " in " + witness.configuration();
-            lines.add("  " + CounterexampleText.heading((states == null ? "It fails" : "One") + where, witness) + ":");
-            CounterexampleText.lines(Suppliers.memoize(() -> new Playback(checked.get())), witness)
+            lines.add("  " + CounterexampleText.heading((states == null ? "It fails" : "One") + where, path) + ":");
+            CounterexampleText.lines(Suppliers.memoize(() -> new Playback(checked.get())), path)
                     .forEach(line -> lines.add("    " + line));
         }
         return lines.stream().map(Printable::line).collect(Collectors.joining("\n"));

@@ -152,8 +152,8 @@ public final class TextReport {
             own.forEach(property -> table.add(
                     property.title(),
                     property.holds() ? "holds" : "FAILS",
-                    VerdictText.value(property, Wording::number),
-                    VerdictText.least(property, Wording::number),
+                    VerdictText.value(property, time -> Wording.time(time, property.unit())),
+                    VerdictText.least(property, time -> Wording.time(time, property.unit())),
                     Objects.requireNonNullElse(property.provedBy(), "")));
             lines.add("");
             table.lines().forEach(line -> lines.add("  " + line));

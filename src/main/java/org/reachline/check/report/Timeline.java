@@ -30,7 +30,7 @@ public final class Timeline {
     public record Activity(List<String> fired, Map<String, Integer> tokens) {}
 
     /**
-     * Writes an object: the {@code title}; the {@code moments}, from the initial state on; the {@code ending}, which says
+     * Writes an object: the {@code title}; the {@code unit} of its times, if they have one; the {@code moments}, from the initial state on; the {@code ending}, which says
      * what is wrong with the last state; and the modules that the finding concerns as {@code suspects}, the likeliest first.
      */
     public static void write(Model model, Counterexample counterexample, JsonGenerator json) throws IOException {
@@ -71,6 +71,9 @@ public final class Timeline {
     private static void begin(Counterexample counterexample, JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeStringField("title", CounterexampleText.heading(counterexample));
+        if (counterexample.unit() != null) {
+            json.writeObjectField("unit", counterexample.unit());
+        }
         json.writeArrayFieldStart("moments");
     }
 

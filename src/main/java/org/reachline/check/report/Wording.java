@@ -1,10 +1,13 @@
 package org.reachline.check.report;
 
+import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 
 /** The wording of numbers and lists that all reports share. */
 public final class Wording {
@@ -16,6 +19,12 @@ public final class Wording {
 
     public static String number(Number value) {
         return String.format(Locale.ROOT, "%,d", value);
+    }
+
+    /** Returns, for example, "2,350ms", or "2,350" if there is no unit. */
+    public static String time(Number units, @Nullable ClockUnit unit) {
+        BigInteger count = new BigInteger(units.toString());
+        return unit == null ? number(count) : number(unit.inSuffixes(count)) + unit.suffix();
     }
 
     /** Returns, for example, "1 state" or "1,024 states". */

@@ -151,7 +151,10 @@ public final class ModelFiles {
     private static boolean isModel(Path file, ConstantValues constants) {
         return isValid(() -> Sources.collect(file))
                 || (!constants.values().isEmpty()
-                        && isValid(() -> OldModel.withKnownConstants(Sources.collect(file), constants.values())));
+                        && isValid(() -> {
+                            Sources model = Sources.collect(file);
+                            return OldModel.withKnownConstants(model, constants.valuesFor(model));
+                        }));
     }
 
     private static boolean isValid(Supplier<Sources> sources) {

@@ -44,7 +44,8 @@ public final class LongTraces {
                                         found.configuration(),
                                         List.of(),
                                         null,
-                                        WHY)
+                                        WHY,
+                                        found.unit())
                                 : found));
     }
 

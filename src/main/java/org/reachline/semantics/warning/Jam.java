@@ -47,7 +47,8 @@ final class Jam {
     /** Returns the waits at which those of some instances end. There are none if they go on. It pays only for the instances on the way. */
     List<Standstill> causes(Predicate<Instance> concerned, WaitGraph waits, SearchBudget budget) {
         budget.spend(waits.size());
-        Obstacles obstacles = new Obstacles(configuration, state);
+        Obstacles obstacles =
+                new Obstacles(configuration, state, interpreter.model().unit());
         Predicate<Instance> jammed = instance -> {
             budget.spend(WORK_OF_A_PLACE * instance.places().size()
                     + WORK_OF_A_TRANSITION * instance.transitions().size());

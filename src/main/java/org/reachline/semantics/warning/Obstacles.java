@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.State;
@@ -12,7 +14,8 @@ import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 
 /** Puts into words what keeps transitions from firing in one state. */
-record Obstacles(Configuration configuration, State state) {
+record Obstacles(
+        Configuration configuration, State state, @Nullable ClockUnit unit) {
     private static final int MOST_ITEMS = 5;
 
     /**
@@ -118,7 +121,10 @@ record Obstacles(Configuration configuration, State state) {
         Optional<String> missed = transition.takes().stream()
                 .filter(take -> state.clocks()[take.place()] > take.latest())
                 .map(take -> "has missed the window [%s, %s] of %s"
-                        .formatted(take.earliest(), take.latest(), name(take.place())))
+                        .formatted(
+                                ClockUnit.format(take.earliest(), unit),
+                                ClockUnit.format(take.latest(), unit),
+                                name(take.place())))
                 .findFirst();
         return transition.name() + " "
                 + missed.orElse(

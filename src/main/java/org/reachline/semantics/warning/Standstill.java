@@ -29,7 +29,7 @@ public record Standstill(String instance, List<String> reasons, Role role, boole
     /** Explains a state in which no step is possible. Instances without transitions are left out. */
     public static List<Standstill> at(Model model, State state) {
         Configuration configuration = model.configurations().get(state.configuration());
-        return of(basicInstances(configuration), new Obstacles(configuration, state));
+        return of(basicInstances(configuration), new Obstacles(configuration, state, model.unit()));
     }
 
     static List<Instance> basicInstances(Configuration configuration) {

@@ -52,6 +52,13 @@ export function number(value) {
   return value.toLocaleString("en-US");
 }
 
+// Returns so many of a model's units as a time: 235 of "10ms" are "2,350ms". Without a unit, it returns the number.
+export function modelTime(units, unit) {
+  if (!unit) return number(units);
+  const [, length, suffix] = /^(\d+)(.*)$/.exec(unit);
+  return number(BigInt(units) * BigInt(length)) + suffix;
+}
+
 export function count(value, noun) {
   return `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 }

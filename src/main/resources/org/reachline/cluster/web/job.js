@@ -8,6 +8,7 @@ import {
   duration,
   element,
   list,
+  modelTime,
   number,
   numberCell,
   redraw,
@@ -162,7 +163,7 @@ function properties(job, result) {
   const formerValue = ({ name, configuration }) =>
     result.against?.grown?.find((one) => one.name === name && one.configuration === configuration)?.from;
   const holding = (property) => {
-    const { name, configuration, value, least, at_most, at_least, proved_by } = property;
+    const { name, configuration, value, least, at_most, at_least, proved_by, unit } = property;
     const former = formerValue(property);
     const words = `holds${configuration ? ` in ${configuration}` : ""}`;
     return [
@@ -172,9 +173,9 @@ function properties(job, result) {
         former === undefined ? { kind: "ok", words } : { kind: "violated", words: `${words}, but has grown` },
       ),
       [
-        at_most === undefined ? valueWords(value, former) : `at most ${at_most}`,
-        least !== undefined && `least ${least}`,
-        at_least !== undefined && `at least ${at_least}`,
+        at_most === undefined ? valueWords(value, former, unit) : `at most ${modelTime(at_most, unit)}`,
+        least !== undefined && `least ${modelTime(least, unit)}`,
+        at_least !== undefined && `at least ${modelTime(at_least, unit)}`,
         proved_by && `decided by: ${proved_by}`,
       ]
         .filter(Boolean)
@@ -182,13 +183,18 @@ function properties(job, result) {
     ];
   };
   const failed = (failure) => {
-    const { name, finding, configuration, value } = failure;
+    const { name, finding, configuration, value, unit } = failure;
     const kind = needsALook(finding, result.against) ? "deadlock" : "known";
     const words = `${age(finding, result.against)}fails${configuration ? ` in ${configuration}` : ""}`;
     return [
       rowHeading(name),
       verdictBadge(job, { kind, words, finding }),
-      element("span", {}, warning(failure), value === undefined ? "" : ` (${valueWords(value, formerValue(failure))})`),
+      element(
+        "span",
+        {},
+        warning(failure),
+        value === undefined ? "" : ` (${valueWords(value, formerValue(failure), unit)})`,
+      ),
     ];
   };
   const rows = [
@@ -198,9 +204,9 @@ function properties(job, result) {
   return table("properties", ["Property", "Verdict", ""], rows);
 }
 
-function valueWords(value, former) {
-  if (former === undefined) return value === undefined ? "" : `value ${value}`;
-  return `${value === undefined ? "no bound" : `value ${value}`}, was ${former}`;
+function valueWords(value, former, unit) {
+  if (former === undefined) return value === undefined ? "" : `value ${modelTime(value, unit)}`;
+  return `${value === undefined ? "no bound" : `value ${modelTime(value, unit)}`}, was ${modelTime(former, unit)}`;
 }
 
 function undecided(job, result) {

@@ -1,9 +1,9 @@
 // The steps around the current one: a lane for each module, a column for each step.
-import { element, number, rowHeading, table } from "./dom.js";
+import { element, modelTime, number, rowHeading, table } from "./dom.js";
 
 const COLUMNS = 7;
 
-export function lanes(moments, suspects, { current, firstRepeated }, go) {
+export function lanes(moments, suspects, { current, firstRepeated, unit }, go) {
   const { first, end } = stepsAround(moments, current);
   const markings = new Map();
   const columns = [];
@@ -21,7 +21,7 @@ export function lanes(moments, suspects, { current, firstRepeated }, go) {
   shown.sort((a, b) => rank(a) - rank(b) || a.localeCompare(b, "en", { numeric: true }));
   const headings = columns.map(({ step, repeats }) => [
     element("small", {}, `step ${number(step)}${repeats ? ", repeats" : ""}`),
-    `t = ${number(moments[step].time)}`,
+    `t = ${modelTime(moments[step].time, unit)}`,
   ]);
   const rows = shown.map((module) => [
     rowHeading(module),

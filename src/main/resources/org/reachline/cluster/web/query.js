@@ -1,5 +1,5 @@
 // The answer to a query, as the command gives it.
-import { count, element, list, number } from "./dom.js";
+import { count, element, list, modelTime, number } from "./dom.js";
 import { OF_QUERY } from "./standing.js";
 import { propertyFailures, undecidedName } from "./verdicts.js";
 
@@ -33,15 +33,15 @@ export function answerTo(formula, result) {
 }
 
 // The value of a "leads to" is a time, a "live" has none, and that of any other formula is a count.
-function wording(formula, { holds, value, least, message }, states) {
+function wording(formula, { holds, value, least, message, unit }, states) {
   const all = count(states, "state");
   if (!holds) return `fails among ${all}: ${message}`;
   const isResponse = /\bleads[\p{Z}\p{C}]+to\b/u.test(formula.replace(QUOTED_OR_COMMENT, " "));
   if (value !== undefined && !isResponse) return `${number(value)} of ${all}`;
   return [
     `holds among ${all}`,
-    value !== undefined && `longest time ${number(value)}`,
-    least !== undefined && `shortest time ${number(least)}`,
+    value !== undefined && `longest time ${modelTime(value, unit)}`,
+    least !== undefined && `shortest time ${modelTime(least, unit)}`,
   ]
     .filter(Boolean)
     .join(", ");

@@ -1,4 +1,5 @@
 // Where a revision stands as a whole. The server judges a comparison, by the code that the command line uses.
+import { modelTime } from "./dom.js";
 import { findingsIn, isPending } from "./verdicts.js";
 
 // What the job of a query leaves undecided, whatever its status.
@@ -46,8 +47,8 @@ export function reason({ judgement, against: { weakened = [], new_warnings = [],
   return [judgement.reason, ...kinds.flatMap((details) => details.slice(0, 1))].join("; ");
 }
 
-export function growth({ name, configuration, from, to = "no bound" }) {
-  return `${name}${configuration ? ` in ${configuration}` : ""}, from ${from} to ${to}`;
+export function growth({ name, configuration, from, to, unit }) {
+  return `${name}${configuration ? ` in ${configuration}` : ""}, from ${modelTime(from, unit)} to ${to === undefined ? "no bound" : modelTime(to, unit)}`;
 }
 
 // Returns the old model's findings that the revision neither shows nor rules out.

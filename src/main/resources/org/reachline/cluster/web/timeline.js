@@ -1,11 +1,11 @@
 // Steps through a counterexample, with its cause beside the buttons.
-import { element, list, number } from "./dom.js";
+import { element, list, modelTime, number } from "./dom.js";
 import { fitColumns, lanes } from "./lanes.js";
 
 const MOST_SUSPECTS = 3;
 const MOST_REASONS = 2;
 
-export function timeline({ title, moments, ending, suspects }, { loop = null, message }, firstStep, onStep) {
+export function timeline({ title, unit, moments, ending, suspects }, { loop = null, message }, firstStep, onStep) {
   const last = moments.length - 1;
   // The moments begin with the initial state, which the trace does not count.
   const firstRepeated = loop === null ? Infinity : loop + 1;
@@ -36,8 +36,8 @@ export function timeline({ title, moments, ending, suspects }, { loop = null, me
     const { time, configuration, action, switched } = moments[current];
     slider.value = current;
     jump.value = switched ? current : "";
-    caption.textContent = `Step ${number(current)} of ${number(last)}, time ${number(time)}${configuration && `, in ${configuration}`}: ${action}`;
-    grid.replaceChildren(lanes(moments, suspects, { current, firstRepeated }, go));
+    caption.textContent = `Step ${number(current)} of ${number(last)}, time ${modelTime(time, unit)}${configuration && `, in ${configuration}`}: ${action}`;
+    grid.replaceChildren(lanes(moments, suspects, { current, firstRepeated, unit }, go));
     fitColumns(grid);
   }
 

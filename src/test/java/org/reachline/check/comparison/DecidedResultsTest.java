@@ -106,7 +106,8 @@ final class DecidedResultsTest extends WithGate {
                         List.of(),
                         one.value(),
                         one.least(),
-                        "a test"))
+                        "a test",
+                        null))
                 .toList();
         return new Result.Decided(
                 "model", "job", false, rows, bounded, List.of(), List.of(), unjudged, whole.work(), null, null);

@@ -59,6 +59,7 @@ class JobEndingTest {
                 "C",
                 deadlock(randomNames(3)).trace(),
                 1,
+                null,
                 null);
 
         var shorter = (Result.Unanswered) LongTraces.fewer(failure(local)).orElseThrow();

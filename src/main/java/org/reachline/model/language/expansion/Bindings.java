@@ -1,13 +1,10 @@
 package org.reachline.model.language.expansion;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.ClockUnit;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Excerpts;
-import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Index;
@@ -84,22 +81,7 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
 
     @Override
     public Numeral time(String text, Location location) {
-        ClockUnit unit = site.model.unit();
-        if (unit == null) {
-            throw new ModelException(location, text + " is a time, so the model needs a unit, such as 'unit 1ms'");
-        }
-        BigInteger units = unit.count(text)
-                .orElseThrow(() -> new ModelException(
-                        location,
-                        "%s is no whole number of the model's unit, %s. Times are never rounded: choose a finer unit"
-                                .formatted(text, unit)));
-        if (units.bitLength() >= Integer.SIZE) {
-            throw new ModelException(
-                    location,
-                    "%s is longer than %s, the longest time with the unit %s"
-                            .formatted(text, ClockUnit.format(Integer.MAX_VALUE, unit), unit));
-        }
-        return new Numeral(units.intValue(), location, Numeral.Dimension.TIME);
+        return Numeral.ofTime(text, site.model.unit(), location);
     }
 
     @Override

@@ -171,7 +171,10 @@ final class WalkAgenda {
         return random.nextFloat() < habits.lateness()[state.net().habits[transition]] ? last : first;
     }
 
-    /** Without a deadline, delays of all orders of magnitude are equally likely, up to those of the timers that matter. */
+    /**
+     * Without a deadline, delays of all orders of magnitude are equally likely, up to those of the timers that matter. Half of all
+     * faults are spread evenly over those timers instead.
+     */
     private long planAnytime(int transition, long opening, long closing) {
         WalkNet net = state.net();
         double chance = net.operators[transition] ? 1 - habits.neglect()[net.habits[transition]] : habits.faults();
@@ -186,6 +189,9 @@ final class WalkAgenda {
             ownTimer = Math.max(ownTimer, net.indexed.stop(take.place()));
         }
         long scale = ownTimer > 0 && !net.operators[transition] ? ownTimer : 2 * net.longestTimer;
+        if (!net.operators[transition] && random.nextBoolean()) {
+            return opening + random.nextLong(scale + 1);
+        }
         int bits = Long.SIZE - Long.numberOfLeadingZeros(scale);
         return opening + random.nextLong(1L << random.nextInt(bits + 1));
     }

@@ -11,7 +11,8 @@ import org.reachline.model.Switch;
  */
 public final class WalkTour {
     private static final int FIRST_LENGTH = 64;
-    private static final int LONGEST_WALK = 8192;
+    private static final int MOST_DOUBLINGS = 7;
+    private static final int LONGEST_WALK = 1 << 16;
 
     private final WalkNets nets;
     private final WalkListener listener;
@@ -60,8 +61,10 @@ public final class WalkTour {
                 start = entry;
             }
         }
-        long longest = Math.clamp(effort[least], FIRST_LENGTH, LONGEST_WALK);
-        long cost = walkOn(start, random.nextInt((int) longest / 4, (int) longest + 1), habits);
+        // Each doubling is half as likely, so all lengths get equal work: short walks try many habits, and long ones fill buffers.
+        long length = (long) Math.max(FIRST_LENGTH, nets.get(least).takes.length)
+                << Integer.numberOfTrailingZeros(random.nextInt() | 1 << MOST_DOUBLINGS);
+        long cost = walkOn(start, Math.clamp(Math.min(length, effort[least]), FIRST_LENGTH, LONGEST_WALK), habits);
         effort[least] += cost;
         return cost;
     }

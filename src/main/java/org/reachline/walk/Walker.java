@@ -16,6 +16,9 @@ public final class Walker {
     private static final int NONE = -1;
     private static final int MOVES_PER_POLL = 1024;
 
+    /** A walk ends after so many switches without a step, since its line has most likely stopped. */
+    private static final int MOST_SWITCHES = 32;
+
     private final WalkNets nets;
     private final List<Switch> switches;
     private final WalkListener listener;
@@ -24,6 +27,7 @@ public final class Walker {
     private final WalkSteps steps;
     private SplittableRandom random = new SplittableRandom(0);
     private WalkHabits habits;
+    private int switchesInARow;
 
     public Walker(WalkNets nets, WalkListener listener) {
         this.nets = nets;
@@ -65,7 +69,8 @@ public final class Walker {
                 reconfigure(start.waitOf(move), start.switchOf(move));
             }
         }
-        for (int move = 0; move < moves && listener.wantsMore() && move(); move++) {
+        switchesInARow = 0;
+        for (int move = 0; move < moves && switchesInARow < MOST_SWITCHES && listener.wantsMore() && move(); move++) {
             if (move % MOVES_PER_POLL == 0) {
                 Interruption.poll();
             }
@@ -180,6 +185,7 @@ public final class Walker {
     }
 
     private void fire(long wait, int count) {
+        switchesInARow = 0;
         int[] step = steps.transitions();
         listener.firing(state, wait, step, count);
         state.fire(wait, step, count);
@@ -188,6 +194,7 @@ public final class Walker {
     }
 
     private void reconfigure(long wait, int switchIndex) {
+        switchesInARow++;
         listener.switching(state, wait, switchIndex);
         state.reconfigure(wait, switchIndex);
         agenda.rebuild();

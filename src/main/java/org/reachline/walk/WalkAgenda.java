@@ -88,6 +88,21 @@ final class WalkAgenda {
         return urgent;
     }
 
+    /** Whether an entry is planned, and has more than one moment left at which it may fire. */
+    boolean isMovable(int entry) {
+        return plans[entry] != FOREVER && opening(entry) < Math.min(closings[entry], dueTimes[entry]);
+    }
+
+    /** Gives an entry another plan, if it may fire then. */
+    boolean replan(int entry, long moment) {
+        if (moment < opening(entry) || moment > Math.min(closings[entry], dueTimes[entry])) {
+            return false;
+        }
+        plans[entry] = moment;
+        survey();
+        return true;
+    }
+
     void adopt(WalkHabits newHabits, SplittableRandom newRandom) {
         habits = newHabits;
         random = newRandom;

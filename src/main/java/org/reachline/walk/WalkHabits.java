@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
  * @param inside the chance that a transition fires anywhere within its window instead
  * @param faults the chance that an {@code anytime} transition that is not an operator's takes an occasion
  * @param switching the chance, in each state, that a switch is tried
- * @param racing the chance, in each state, that a transition fires at or next to the moment of some other event
+ * @param racing the chance, in each state, that a transition is planned anew so that it {@link WalkRaces races} with another
  */
 record WalkHabits(
         float[] lateness,
@@ -29,7 +29,7 @@ record WalkHabits(
     private static final float[] INSIDE = {0, 0.05f, 0.2f, 0.6f};
     private static final float[] FAULTS = {0, 0, 0.1f, 0.4f};
     private static final float[] SWITCHING = {0, 0.002f, 0.02f, 0.2f};
-    private static final float[] RACING = {0, 0, 0.03f, 0.3f};
+    private static final float[] RACING = {0, 0, 0.1f, 0.8f};
 
     /** The weight of a transition that loses nearly every choice. */
     private static final float SHUNNED = 1e-4f;

@@ -5,7 +5,6 @@ import static org.reachline.semantics.step.WaitRange.FOREVER;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.reachline.model.Switch;
-import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 
 /**
@@ -25,6 +24,7 @@ public final class Walker {
     private final WalkState state;
     private final WalkAgenda agenda;
     private final WalkSteps steps;
+    private final WalkRaces races;
     private SplittableRandom random = new SplittableRandom(0);
     private WalkHabits habits;
     private int switchesInARow;
@@ -40,6 +40,7 @@ public final class Walker {
         habits = WalkHabits.draw(nets.habitCount(), random);
         state = new WalkState(nets);
         agenda = new WalkAgenda(state, mostTransitions, habits, random);
+        races = new WalkRaces(state, agenda);
         steps = new WalkSteps(state, agenda, nets.model().configurations().size(), mostTransitions);
     }
 
@@ -98,30 +99,9 @@ public final class Walker {
             return true;
         }
         if (habits.racing() > 0 && random.nextDouble() < habits.racing()) {
-            int entry = random.nextInt(agenda.size());
-            long moment = racingMoment(agenda.transition(entry));
-            if (agenda.plan(entry) != FOREVER
-                    && now <= moment
-                    && moment <= agenda.firstPlan()
-                    && agenda.isOpen(entry, moment)) {
-                return step(entry, moment);
-            }
+            races.provoke(random);
         }
         return step(plannedEntry(agenda.firstPlan()), agenda.firstPlan());
-    }
-
-    /** Draws a moment at or next to the last move, the next one, or a bound of a window of something that a transition forces. */
-    private long racingMoment(int transition) {
-        int[] followers = state.net().indexed.followers(transition);
-        Take[] takes = followers.length == 0 || random.nextBoolean()
-                ? null
-                : state.net().indexed.timedTakes(followers[random.nextInt(followers.length)]);
-        if (takes == null || takes.length == 0) {
-            return random.nextBoolean() ? state.now() + random.nextInt(2) : agenda.firstPlan() - random.nextInt(2);
-        }
-        Take take = takes[random.nextInt(takes.length)];
-        long bound = take.hasDeadline() && random.nextBoolean() ? take.latest() + 1 : take.earliest();
-        return state.resetTimes()[take.place()] + bound - random.nextInt(2);
     }
 
     /** Draws by weight among the entries that are planned for a moment. */

@@ -75,6 +75,39 @@ class WalkDeciderTest {
         assertThat(failure(board, lost).moves().getLast().delay()).isEqualTo(333_333);
     }
 
+    @Test
+    void aRaceThatNeedsOneMillisecondOfALongWindowBehindTwoFiltersIsFound() {
+        Board board = walk("""
+                module Drive {
+                  output condition there = out
+                  place moving = 1, out
+                  transition arrive : moving[0, 1000000] -> out
+                }
+                module Filter(time) {
+                  input condition raw
+                  output condition q = high
+                  place low = 1, rising, high
+                  transition edge : low -> rising when raw
+                  transition set : rising[time, inf] -> high
+                }
+                module Control {
+                  input condition seen
+                  place waiting = 1, blind, done, crashed
+                  transition early : waiting -> done when seen
+                  transition look_away : waiting[777777, inf] -> blind
+                  transition crash : blind -> crashed when seen
+                  transition look_again : blind[1, inf] -> done
+                  invariant safe : not crashed
+                }
+                configuration C {
+                  instance d : Drive  instance f : Filter(20)  instance g : Filter(3007)  instance c : Control
+                  connect d.there -> f.raw  connect f.q -> g.raw  connect g.q -> c.seen
+                }
+                """);
+        assertThat(failure(board, new Question.InvariantHolds(0, 0)).moves().getFirst().delay())
+                .isBetween(774_750L, 774_751L);
+    }
+
     @ParameterizedTest
     @CsvSource({"after 8000 within 9000, true", "after 8001, false", "within 8999, false"})
     void aTransitionThatLeadsToItselfMeasuresItsCycle(String bounds, boolean holds) {

@@ -21,7 +21,7 @@ import org.reachline.semantics.interpreter.Interpreter;
  * @param mostMoves the limit of that work
  */
 public record WalkDecider(long seed, long movesPerTransition, long mostMoves) implements Decider {
-    /** The slice to run before any proof. It takes a large plant about half a second of one core. */
+    /** The slice to run before any proof. It takes a large plant about a second of one core. */
     public static final WalkDecider FIRST = new WalkDecider(1, 100, 1_000_000);
 
     /** The slice for what the proofs have left open, and for the bounds that no run has met. */

@@ -61,7 +61,8 @@ public final class WalkTour {
                 start = entry;
             }
         }
-        // Each doubling is half as likely, so all lengths get equal work: short walks try many habits, and long ones fill buffers.
+        // Each doubling is half as likely, so all lengths get equal work: short walks try many habits, and long ones
+        // fill buffers.
         long length = (long) Math.max(FIRST_LENGTH, nets.get(least).takes.length)
                 << Integer.numberOfTrailingZeros(random.nextInt() | 1 << MOST_DOUBLINGS);
         long cost = walkOn(start, Math.clamp(Math.min(length, effort[least]), FIRST_LENGTH, LONGEST_WALK), habits);

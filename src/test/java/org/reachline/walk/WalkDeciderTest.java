@@ -104,7 +104,10 @@ class WalkDeciderTest {
                   connect d.there -> f.raw  connect f.q -> g.raw  connect g.q -> c.seen
                 }
                 """);
-        assertThat(failure(board, new Question.InvariantHolds(0, 0)).moves().getFirst().delay())
+        assertThat(failure(board, new Question.InvariantHolds(0, 0))
+                        .moves()
+                        .getFirst()
+                        .delay())
                 .isBetween(774_750L, 774_751L);
     }
 

@@ -1,0 +1,73 @@
+# Finding failures by guided random walks
+
+## The problem
+
+A line of 40 modes in milliseconds has too many states to count, so a revision with a plain bug got no verdict either. Proofs on
+abstractions can pass a requirement, but only a real run may fail one. We needed real runs that find races of 1 ms within seconds, that
+say which modes are entered and which triggers come, and that meet the proofs' bounds, so that a bound can be shown as a value.
+
+`semantics.step.RandomWalk` samples states for the engines. It lists the steps of every moment of a wait and copies the state, so its cost
+grows with the unit, and it draws each choice anew. It stays for that job.
+
+## What was built
+
+- **Time is absolute.** A clock is the time of its place's last reset, and each enabled transition has a window and a planned moment. A step
+  updates only the transitions that read its places. `StepBuilder` completes a step, so its meaning is written once.
+- **Each walk has habits:** for each transition, the end of its window that it likes and a weight in ties; and rates of faults, switches and races.
+- **A tour** keeps the shortest path into each mode, also by switches that it only saw open, and starts the next walk in the mode that has had least.
+- **Watches** report what a state, a step or a wait shows. Loops and formulas such as `AF` go to `TraceCheck`, and count only if it confirms them
+  without leniency. `live`, standstills and time locks go to the interpreter's searches, where a walk ends. The board replays every failure.
+- **Guidance** spends 40% of the work on variations of the longest and shortest waits, and, once something has failed, 20% on shorter traces.
+- **Work is counted, not timed,** and the series of a slice post in a fixed order between rounds. So a seed gives the same answer on any number of cores.
+
+## Figures
+
+The plant is the generated factory: 3 ovens, 2 saws, 40 modes, in milliseconds. All runs are single, on a machine that others kept busy
+(load 14 to 31 on 32 cores), so times are rough.
+
+| What | Result |
+|---|---|
+| Moves a second, one thread, no watches | 1.5e6 while compiling, 2.6e6 after |
+| A first slice (1e6 moves' work) with all watches | 0.9 to 1.4 s in a warm JVM, 2.2 to 3.2 s in a cold one |
+| Six planted bugs, 5 plants, 4 seeds each | 120 of 120 within 60,000 moves; at most 0.10 s, warm |
+| Three bugs of 1 ms, 20 seeds each | 60 of 60 within 60,000 moves; at most 0.56 s |
+| The same nine in a cold JVM, from the parsed model to the replayed trace | 0.5 to 1.2 s. Parsing took 1.1 to 2.3 s before that. |
+| Six clean plants, and the three bugs with 1 ms more | No alarm. All 40 modes entered in each first slice. |
+| The five longest takts (31,620 to 205,941 ms) | All met to the millisecond in 5 of 6 first slices; the sixth missed one by 1 ms |
+| 94 blind mutants of a small line in tenths, against 0.6.0 | No false failure, and no time above a `value`. All 54 faulty ones are refuted by the first slice. It finds 650 of their 763 failures, and ten times the work finds 710, and 1,020 of 1,026 values. |
+| 1,800 random models with random claims, against the plain definitions | No false report. On 1,000 of them, 10,000 moves found 739 of 740 broken invariants, 113 of 114 deadlocks, 138 of 159 standstills, 62% of the failing `leads to`, and 59% of the failing formulas. |
+| A bottling line and a plating shop, each with six planted bugs, at full size in ms | 11 of 12 are found by the first slice. See the limits for the other. |
+
+The rows on planted bugs and clean plants of the factory were taken before the change to races below.
+
+## Each change alone
+
+| Change | Before | After |
+|---|---|---|
+| Lengths of walks. At first all were 2,048 to 8,192 moves, so a small model got a few dozen sets of habits. Now each doubling is half as likely. With it, a walk ends after 32 switches in a row, and half of the faults fall evenly within their timer; these three were not measured apart. | 606 and 688 of the mutants' 763 failures, at two budgets | 666 and 712 |
+| Races. At first a transition could fire next to the last or the next move. Now it is planned so that a chain of timers behind it ends with another's. | Could not aim at one millisecond of 1e6 behind two filters (reasoned) | Finds it. The mutants: 650 and 710, no gain, but one more race behind a sensor's filter. |
+| Climbing with *settled* habits, which repeat the record's choices. The test is a chain of 24 choices whose longest time is 24,000, at 300,000 moves. | 18,601 | 19,280 |
+| Trying those habits from an early state too | 19,280 | 23,600, and 24,000 at 1e6 moves |
+
+## Wrong guesses
+
+- I took the climb's stall for a lack of memory in the habits. Most of it was cost: the record lay thousands of moves deep, and each try followed that
+  path again. On the factory neither change matters, since plain variation already met every takt.
+- I expected the walks to be the cost of a faulty revision. It was the board's replay, 70% of the samples for one with 400 failures, since each shorter
+  trace was replayed. A trace now replaces another only if it is 4 times shorter, or 1.25 times at the end of a slice (7.4 s to 3.9 s, with
+  the searches' share halved at the same time).
+- Loops are not cut out of traces. In milliseconds a state hardly ever repeats, so short walks from a trace's early states do the shortening.
+  Typical traces have 15 to 200 moves, and are not the shortest.
+- A switch that leads outside must keep nothing. The model for listing a mode's steps first broke that rule, which the random models showed.
+
+## Limits
+
+None of these gives a wrong answer: the question stays open.
+
+- A `live` is refuted only if `FutureBound` or a listing of a few hundred edges shows it. A line that keeps cycling, and misses the goal only for
+  reasons of timing, needs a proof. These are nearly all of the mutants' missed failures.
+- A `leads to` without `within` that fails only in a loop needs a state to repeat exactly. With five baths and a periodic scan in milliseconds none did
+  in 2e6 moves, so the plating shop's missing `rare` is found only at small sizes.
+- A `leads to` whose side has a temporal operator is not watched. Nor are the warnings `switch_only` and `zero_time_cycle`.
+- A walk takes a switch only at the moments of its edges. A wait that is long only because a switch that keeps no running clock comes late is not met.
+- Of a step with very many completions, only the first 1,024 can be drawn.

@@ -38,7 +38,8 @@ The plant is the generated factory: 3 ovens, 2 saws, 40 modes, in milliseconds. 
 | 1,800 random models with random claims, against the plain definitions | No false report. On 1,000 of them, 10,000 moves found 739 of 740 broken invariants, 113 of 114 deadlocks, 138 of 159 standstills, 62% of the failing `leads to`, and 59% of the failing formulas. |
 | A bottling line and a plating shop, each with six planted bugs, at full size in ms | 11 of 12 are found by the first slice. See the limits for the other. |
 
-The rows on planted bugs and clean plants of the factory were taken before the change to races below.
+The rows on the factory were taken before the change to races below. After it, again all 180 runs found their bug, 18 on clean plants gave no alarm,
+and six of six first slices met all five takts. The slowest two, each the first in a cold JVM beside two others, took 1.9 and 1.7 s.
 
 ## Each change alone
 
@@ -71,3 +72,4 @@ None of these gives a wrong answer: the question stays open.
 - A `leads to` whose side has a temporal operator is not watched. Nor are the warnings `switch_only` and `zero_time_cycle`.
 - A walk takes a switch only at the moments of its edges. A wait that is long only because a switch that keeps no running clock comes late is not met.
 - Of a step with very many completions, only the first 1,024 can be drawn.
+- One bug can fail over 400 verdicts. Their traces together then pass a result's limit, and the last ones are left out.

@@ -53,6 +53,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
     /** The lost nodes that it was told of. */
     final List<Peer> lostLeavers = new ArrayList<>();
 
+    /** What the leader has last given it. */
+    List<Assignment.Member> seats;
+
     Optional<Answer> interim = Optional.empty();
     final List<Verdict> toldVerdicts = new ArrayList<>();
 
@@ -87,6 +90,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
         this.log = log;
         task = spec.task().task().unpack(SimulatedTask.class);
         group = new SimulatedGroup(simulation, this, spec.members());
+        seats = spec.members();
         raced = spec.task().race() != null;
         composeMillis = raced && !spec.role().composes() ? 0 : task.composeMillis();
         startedMillis = simulation.time.nowMillis();
@@ -135,6 +139,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
                         bytes(),
                         time);
             case COMPOSING -> {
+                if (spec.task().decides()) {
+                    yield new Progress(0, 0, Phase.DECIDING, composed, 32, 0);
+                }
                 // In a race, it finds its states in a tenth of its time.
                 double part = raced ? Math.min(1, 10.0 * composed / composeMillis) : 0;
                 yield new Progress(
@@ -169,6 +176,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
     public void resize(List<Assignment.Member> members) {
         assertThat(members.getFirst().peer()).isEqualTo(coordinator.node().peer);
         group.resize(members);
+        seats = members;
     }
 
     @Override
@@ -253,7 +261,12 @@ final class SimulatedAttempt implements Engine.Coordinator {
             if (prelude.isEmpty()) {
                 search();
             } else {
-                prelude.merge(prelude.firstKey(), -stepMillis * coordinator.speed(), Double::sum);
+                prelude.merge(
+                        prelude.firstKey(),
+                        -stepMillis
+                                * coordinator.speed()
+                                * (spec.task().decides() ? seats.getFirst().threads() : 1),
+                        Double::sum);
             }
             if (!ending.isDone()) {
                 repeatWorkOn(group.advance(prelude.isEmpty(), bytes()));

@@ -139,8 +139,10 @@ final class SimulatedEngine implements Engine {
             if (!task.entered() && !simulation.speculating) {
                 continue;
             }
-            TaskSpec plain = TaskSpec.of(
-                    Cbor.write(task), job.options(), job.options().reuse() ? "" : job.id(), task.estimate());
+            TaskSpec plain = simulation.deciding && task.states() == 0
+                    ? TaskSpec.deciding(Cbor.write(task), true, "", task.estimate(), false)
+                    : TaskSpec.of(
+                            Cbor.write(task), job.options(), job.options().reuse() ? "" : job.id(), task.estimate());
             TaskSpec spec = simulation.racing
                             && task.composeMillis() > 0
                             && job.options().reuse()

@@ -1,0 +1,98 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.explore.Assignment;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.platform.store.Cbor;
+
+/** How the deciders' tasks are scheduled. Each takes 15 s of one core, and all times are simulated. */
+class DecidingTasksTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final CheckOptions OPTIONS = CheckOptions.DEFAULT.withVerdictsOnly(true);
+
+    @Test
+    void oneEditGetsAllCoresOfOneNodeAndNoneOfAnother() {
+        Simulation cluster = deciding(3, 8);
+        SimulatedClient client = cluster.submit("ann", OPTIONS, List.of(revision(0)));
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(cluster.attempts)
+                .singleElement()
+                .satisfies(attempt -> assertThat(attempt.seats)
+                        .extracting(Assignment.Member::threads)
+                        .containsExactly(8));
+        assertThat(client.tookMillis()).isLessThan(5_000);
+    }
+
+    @Test
+    void aNightKeepsAllCoresOfOneNodeBusy() {
+        Simulation cluster = deciding(1, 32);
+
+        assertThat(night(cluster, () -> {})).isLessThan(300 * 15_000 / 32 * 5 / 4);
+        assertThat(cluster.attempts).hasSize(300);
+    }
+
+    @Test
+    void aNightSpreadsOverSmallNodesAndOutlivesTheLossOfSome() {
+        Simulation cluster = deciding(400, 1);
+        long millis = night(
+                cluster,
+                () -> cluster.attempts.stream()
+                        .limit(20)
+                        .map(attempt -> cluster.node(attempt.seats.getFirst().peer()))
+                        .filter(node -> !cluster.members.contains(node.peer))
+                        .toList()
+                        .forEach(SimulatedNode::kill));
+
+        assertThat(millis).isLessThan(60_000);
+        assertThat(cluster.attempts).hasSizeGreaterThan(300).allMatch(attempt -> attempt.seats.size() == 1);
+    }
+
+    @Test
+    void theDecidersOfACountGetNoCoreThatItNeedsUntilItHasProvedLong() {
+        Simulation cluster = deciding(1, 1);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1_000, 1)));
+        cluster.time.pass(2_000);
+        TaskSpec deciders =
+                TaskSpec.deciding(Cbor.write(SimulatedTask.composition(1, 15)), true, "", Estimate.UNKNOWN, false);
+        CompletableFuture<LeaderOrder.Reply> reply =
+                cluster.nodes.getFirst().lastDriver.ask(deciders, false);
+
+        cluster.time.pass(40_000);
+        assertThat(cluster.attempts).hasSize(1);
+        cluster.time.pass(120_000);
+        assertThat(reply).isCompleted();
+    }
+
+    /** Returns how long the slowest revision took. */
+    private static long night(Simulation cluster, Runnable midway) {
+        IntStream.range(0, 300).forEach(id -> cluster.submit("owner " + id % 120, OPTIONS, List.of(revision(id))));
+        cluster.time.pass(8_000);
+        midway.run();
+        cluster.finish(HOUR_MILLIS);
+        return cluster.clients.stream()
+                .mapToLong(SimulatedClient::tookMillis)
+                .max()
+                .orElseThrow();
+    }
+
+    private static SimulatedTask revision(int id) {
+        return SimulatedTask.composition(id, 15).expecting(new Estimate(10_000, 8));
+    }
+
+    private static Simulation deciding(int nodes, int cores) {
+        Simulation cluster = new Simulation(1, nodes, cores, LedgerLimits.DEFAULT);
+        cluster.deciding = true;
+        cluster.time.pass(3_000);
+        return cluster;
+    }
+}

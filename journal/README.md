@@ -127,6 +127,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 ## The catalog
 
+- [An id for each recovered catalog, and an import that only inserts](catalog-ids.md)
 - [Founding a new group, and merging every other copy](catalog-founding.md)
 - [Trying the merged catalog on real processes](trying-the-merged-catalog.md)
 - [The catalog and its guard](catalog-guard.md)

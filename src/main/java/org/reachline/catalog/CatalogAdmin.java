@@ -14,6 +14,7 @@ import org.reachline.catalog.leftover.Leftover;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.concurrent.AwakeClock;
@@ -34,20 +35,22 @@ public final class CatalogAdmin {
 
     private final Transport transport;
     private final List<Peer> known;
+    private final String catalogId;
     private final OperatorCalls calls;
     private final Duration longestBreak;
 
-    /** The present members are found through the known ones. */
-    public CatalogAdmin(Transport transport, List<Peer> known) {
-        this(transport, known, Resumption.LONGEST_BREAK);
+    /** The present members are found through those in the connection file. */
+    public CatalogAdmin(Transport transport, Listing file) {
+        this(transport, file, Resumption.LONGEST_BREAK);
     }
 
     /** Members that keep no notes cannot resume, so a recovery need not wait out any break of theirs. */
-    CatalogAdmin(Transport transport, List<Peer> known, Duration longestBreak) {
+    CatalogAdmin(Transport transport, Listing file, Duration longestBreak) {
         this.longestBreak = longestBreak;
-        calls = new OperatorCalls(transport);
+        catalogId = file.catalogId();
+        calls = new OperatorCalls(transport, catalogId);
         this.transport = transport;
-        this.known = List.copyOf(known);
+        known = file.members();
     }
 
     /** Makes a running node a member, and returns the members. It takes the place of one of its name at another address. */
@@ -95,20 +98,25 @@ public final class CatalogAdmin {
         return add(successor);
     }
 
+    /** Tells whether a member has found that only a recovery can start the catalog from the members' disks. */
+    public boolean awaitsRecovery() {
+        return calls.census(known).standings().anyMatch(MemberStanding::awaitsRecovery);
+    }
+
     /** Returns the members as the leader has them. */
     public List<Peer> members() throws IOException, InterruptedException {
         return membersIn(calls.awaitLeader(known)).members();
     }
 
     /**
-     * Makes the members that answer and can write, and some further nodes, the only members. Returns once they serve, and
-     * have merged every copy that answers. Refuses beside a leader that a majority follows, unless that is the outcome of
+     * Starts a catalog with a new id on the members that answer and can write, and on some further nodes. Returns once they serve, and
+     * have imported every copy that answers. Refuses beside a leader that a majority follows, unless that is the outcome of
      * a recovery which the known members do not show yet.
      *
      * @param mayStartEmpty allows an empty catalog if no node that answers has a copy
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
-        return new RecoveryCommand(transport, known, additions, longestBreak).run(mayStartEmpty);
+        return new RecoveryCommand(transport, known, catalogId, additions, longestBreak).run(mayStartEmpty);
     }
 
     /**

@@ -108,6 +108,11 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         return leftovers;
     }
 
+    /** Tells whether this node is in the catalog with an id, or in one that replaces it. */
+    public boolean isInCatalog(String id) {
+        return seat.lineage().covers(id);
+    }
+
     /** Tells whether this node holds a copy of the catalog. */
     public boolean isMember() {
         return supervisor.hasReadItsFolder(Duration.ZERO) ? copies.hasCurrent() : startedWithCopy;

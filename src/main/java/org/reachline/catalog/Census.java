@@ -2,6 +2,7 @@ package org.reachline.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +25,13 @@ import org.reachline.platform.transport.Peer;
  */
 record Census(Map<Peer, MemberStanding> answers) {
     static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** Leaves out the nodes that are neither in the catalog with an id, nor in one that replaces it. */
+    Census ofCatalog(String id) {
+        return new Census(Maps.filterValues(
+                answers,
+                node -> node.roster() == null || node.roster().lineage().covers(id)));
+    }
 
     Optional<MemberStanding> of(Peer node) {
         return Optional.ofNullable(answers.get(Group.addressOf(node)));

@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +18,15 @@ import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps asking other nodes where they stand, and exchanges lists of members with them. It waits for no answer, so a dead
  * address holds nothing up. For one thread, but any may give a hint.
  */
 final class CensusPoller {
+    private static final Logger LOG = LoggerFactory.getLogger(CensusPoller.class);
     private static final Duration WHILE_UNSETTLED = Duration.ofMillis(100);
 
     /** Even a member that follows a leader must learn that it was replaced, or that there is a newer list. */
@@ -46,6 +48,7 @@ final class CensusPoller {
         volatile @Nullable MemberStanding answer;
         volatile boolean waiting;
         volatile boolean tried;
+        boolean reportedAsRival;
     }
 
     private final Transport transport;
@@ -91,7 +94,15 @@ final class CensusPoller {
                             || contact.sinceCall.elapsed().compareTo(pause) >= 0)) {
                 call(node, contact, roster);
             }
-            Optional.ofNullable(contact.answer).ifPresent(answer -> answers.put(node, answer));
+            MemberStanding answer = contact.answer;
+            if (answer != null && !areRivals(roster, answer.roster())) {
+                answers.put(node, answer);
+            } else if (answer != null && !contact.reportedAsRival) {
+                contact.reportedAsRival = true;
+                LOG.warn(
+                        "{} belongs to a catalog that was recovered apart from this one, and counts as silent. Start it with this catalog's connection file, and its jobs are merged",
+                        node.name());
+            }
         });
         last = new Census(answers);
         return last;
@@ -106,6 +117,13 @@ final class CensusPoller {
         return contacts.values().stream().allMatch(contact -> contact.tried)
                 && last.invited()
                         .allMatch(node -> last.of(node).isPresent() || contacts.containsKey(Group.addressOf(node)));
+    }
+
+    private static boolean areRivals(@Nullable Roster own, @Nullable Roster other) {
+        return own != null
+                && other != null
+                && own.isAkinTo(other)
+                && own.lineage().isRivalOf(other.lineage());
     }
 
     private Map<Peer, Duration> pauses(MemberStanding own, Part part) {

@@ -1,95 +1,86 @@
 package org.reachline.catalog;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
 
 /**
- * The catalogs whose copies lie on the nodes' disks, while none has run under the connection file's certificate. That is
- * so after a change of secret, and in an upgrade from a release that stored no certificate. More than one may then name
- * the file's members, and all but one may be other clusters'.
+ * The clusters whose copies lie on the members' disks, while none has run under the connection file's certificate. That is so after a change of
+ * secret, and in an upgrade from a release that stored no certificate. Nothing then shows which of several is this cluster, since most disks
+ * may be another's. So they must all agree, or else the catalog waits for the operator.
  */
 final class Claims {
-    /** The lists of one catalog's copies, and how many of those are on members. */
-    private record Claim(Roster roster, int members) {}
+    static final String ADVICE =
+            "Stop the nodes whose folders are another cluster's, or long out of date, and start them with empty ones";
 
-    private final List<Claim> claims = new ArrayList<>();
     private final Listing file;
-    private final int silent;
+
+    /** One list for each cluster. */
+    private final List<Roster> claims;
 
     Claims(Census census, Listing file) {
         this.file = file;
-        silent = census.silent(file.members()).size();
-        Set<Long> processes = new HashSet<>();
+        List<Roster> ofMembers = new ArrayList<>();
+        List<Roster> ofOthers = new ArrayList<>();
         for (MemberStanding node : census.answers().values()) {
             Roster list = claimOf(node);
-            if (list != null && file.trustIn(list) != Listing.Trust.FOREIGN && processes.add(node.process())) {
-                boolean member = Stream.concat(file.members().stream(), list.group().members().stream())
-                        .anyMatch(each -> census.has(each, node::isOfSameNodeAs));
-                add(list, member ? 1 : 0);
+            if (list != null && file.trustIn(list) != Listing.Trust.FOREIGN) {
+                boolean isMember = Stream.concat(file.members().stream(), list.group().members().stream())
+                        .anyMatch(member -> census.has(member, node::isOfSameNodeAs));
+                add(list, isMember ? ofMembers : ofOthers);
             }
         }
-        claims.sort(Comparator.comparingInt(Claim::members).reversed());
+        claims = ofMembers.isEmpty() ? ofOthers : ofMembers;
+    }
+
+    /**
+     * Tells whether a copy of a release up to 0.3.0 may be of another cluster than some other such copy. Their labels have only addresses, so their
+     * jobs decide: no two clusters write the same record of a job.
+     */
+    static boolean dispute(Holding source, List<Holding> others) {
+        return lacksCertificate(source)
+                && !source.copy().someJobs().isEmpty()
+                && others.stream()
+                        .filter(Claims::lacksCertificate)
+                        .map(other -> other.copy().someJobs())
+                        .anyMatch(jobs -> !jobs.isEmpty()
+                                && Collections.disjoint(jobs, source.copy().someJobs()));
+    }
+
+    private static boolean lacksCertificate(Holding held) {
+        return held.madeUnder() == null || held.madeUnder().certificates().isEmpty();
     }
 
     boolean areContested() {
         return claims.size() > 1;
     }
 
-    /** Tells whether a group may be founded under a list without the operator. */
+    /** Tells whether a group may be founded under a list. */
     boolean allow(Roster roster) {
         return file.trustIn(roster) == Listing.Trust.PROVEN
                 || claims.isEmpty()
-                || ofMostMembers().filter(roster::isAkinTo).isPresent();
+                || agreed().filter(roster::isAkinTo).isPresent();
     }
 
-    /**
-     * Returns the list that a recovery goes on with. If the members' disks do not decide, it is the only one that has all
-     * of the file's members, or of those the only one that is not from before an upgrade.
-     */
-    Optional<Roster> forRecovery() {
-        List<Roster> fitting = claims.stream()
-                .map(Claim::roster)
-                .filter(list -> file.members().stream().allMatch(list.group()::contains))
-                .toList();
-        return ofMostMembers()
-                .or(() -> only(fitting))
-                .or(() -> only(fitting.stream()
-                        .filter(list -> !list.certificates().isEmpty())
-                        .toList()));
+    /** Returns the list of the only cluster, if there is just one. */
+    Optional<Roster> agreed() {
+        return claims.size() == 1 ? Optional.of(claims.getFirst()) : Optional.empty();
     }
 
-    /** Returns the list that more members hold than any other, whatever the silent ones hold. */
-    private Optional<Roster> ofMostMembers() {
-        return claims.stream()
-                .findFirst()
-                .filter(first ->
-                        !areContested() || first.members() > claims.get(1).members() + silent)
-                .map(Claim::roster);
+    private void add(Roster list, List<Roster> known) {
+        Roster joined = known.stream().filter(list::isAkinTo).reduce(list, file::choose);
+        known.removeIf(list::isAkinTo);
+        known.add(joined);
     }
 
-    private void add(Roster list, int members) {
-        Claim joined = new Claim(list, members);
-        for (Iterator<Claim> known = claims.iterator(); known.hasNext(); ) {
-            Claim claim = known.next();
-            if (claim.roster().isAkinTo(list)) {
-                known.remove();
-                joined = new Claim(file.choose(joined.roster(), claim.roster()), joined.members() + claim.members());
-            }
-        }
-        claims.add(joined);
-    }
-
-    /** A copy's label has the list from when it was made, and its node may know a newer one of the same catalog. */
+    /** A copy's label has the list from when it was made, and its node may know a newer one of the same cluster. */
     private static @Nullable Roster claimOf(MemberStanding node) {
         Roster ofCopy = node.ofCopy();
         if (ofCopy == null || ofCopy.showsNoPast()) {
@@ -97,9 +88,5 @@ final class Claims {
         }
         Roster newest = node.roster();
         return newest != null && newest.isAkinTo(ofCopy) ? newest : ofCopy;
-    }
-
-    private static Optional<Roster> only(List<Roster> lists) {
-        return lists.size() == 1 ? Optional.of(lists.getFirst()) : Optional.empty();
     }
 }

@@ -59,7 +59,8 @@ final class CopyReader {
         List<Holding> found = running.isPresent()
                 ? List.of(new Holding(running.get().summary(), seat.roster().orElse(null), false))
                 : copies.inspect(read.roster());
-        return new CatalogRequest.Read.Reply(seat.pledge(), found);
+        boolean isOriginal = running.isPresent() || copies.hasOriginal();
+        return new CatalogRequest.Read.Reply(seat.pledge(), found, isOriginal);
     }
 
     /** Reads the copy with a digest. This node may seed from it too, and sets it aside at some moment of that. */

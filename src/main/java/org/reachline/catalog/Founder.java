@@ -39,7 +39,8 @@ import org.slf4j.LoggerFactory;
  *   <li><em>Start.</em> Those that are still pledged seed the group from the best copy.
  * </ol>
  *
- * <p>A wrong choice of that copy loses nothing, since all others are merged afterwards. A broken founding is repeated.
+ * <p>A founding goes ahead only if the best copy can be shown to hold every acknowledged write, or a recovery has accepted that it may not.
+ * The other copies are imported afterwards. A broken founding is repeated.
  */
 final class Founder {
     private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
@@ -47,12 +48,21 @@ final class Founder {
     private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    private record Candidate(Peer holder, CopySummary copy) {}
+    private static final String SEVERAL_CLUSTERS =
+            "The members hold copies of different catalogs, and none shows that it is this cluster's. " + Claims.ADVICE;
+
+    private record Candidate(Peer holder, Holding held) {
+        CopySummary copy() {
+            return held.copy();
+        }
+    }
 
     private final Transport transport;
     private final FoundingTimer timer;
     private final Runnable stopClosedRun;
     private final Stopwatch sinceReport = Stopwatch.createStarted();
+
+    private volatile boolean awaitsRecovery;
 
     Founder(Transport transport, MemberTuning tuning, Runnable stopClosedRun) {
         this.transport = transport;
@@ -62,8 +72,14 @@ final class Founder {
 
     /** Is to be called in place of {@link #review} while there is a leader. */
     void rest() {
+        awaitsRecovery = false;
         timer.reset();
         sinceReport.reset().start();
+    }
+
+    /** Tells whether the last founding found that only the operator can accept the members' disks. For any thread. */
+    boolean awaitsRecovery() {
+        return awaitsRecovery;
     }
 
     /** Founds a group if that is due, which blocks for a few seconds at most. */
@@ -79,6 +95,8 @@ final class Founder {
                             + roster.group().names()
                             + " under this connection file, and has found no leader. If it is a backup that was restored, run 'catalog recover' and name this node");
         } else if (!silent.isEmpty()) {
+            // The member may return with another disk.
+            awaitsRecovery = false;
             timer.hold();
             report(
                     "This catalog member waits for a leader or for all members. No answer from: "
@@ -86,8 +104,7 @@ final class Founder {
                             + ". If they run another release, stop all nodes and start them with one. If they are gone for good, run 'catalog recover'");
         } else if (!new Claims(census, own.listing()).allow(roster)) {
             timer.hold();
-            report(
-                    "The members hold copies of different catalogs, and none shows that it is this cluster's. Empty the folders that are another cluster's. If there are none, run 'catalog recover'");
+            report(SEVERAL_CLUSTERS);
         } else if (timer.isDue(census, roster.group(), rank)) {
             found(roster, own.listing().certificate(), census);
         }
@@ -121,13 +138,12 @@ final class Founder {
         List<Holding> all = replies.values().stream()
                 .flatMap(reply -> reply.copies().stream())
                 .toList();
-        OutvotedCopies outvoted = new OutvotedCopies(census, replies);
-        List<Holding> credible = Holding.credible(
-                all.stream().filter(held -> !outvoted.contains(held)).toList(), roster);
+        List<Holding> credible = Holding.credible(all, roster);
+
         List<Candidate> candidates = replies.entrySet().stream()
                 .flatMap(reply -> reply.getValue().copies().stream()
                         .filter(credible::contains)
-                        .map(held -> new Candidate(reply.getKey(), held.copy())))
+                        .map(held -> new Candidate(reply.getKey(), held)))
                 .toList();
         // A member's copy whose label cannot be read may well be its own, so only the operator may pass over its
         // writes.
@@ -145,14 +161,25 @@ final class Founder {
                     "No copy of the catalog is left that can be read, or all have lost acknowledged writes. Mend the disks, or run 'catalog recover'");
             return;
         }
-        Peer holder = candidates.stream()
+        Candidate source = candidates.stream()
                 .filter(each -> each.copy().equals(best.get()))
                 .findFirst()
-                .orElseThrow()
-                .holder();
-        Instant now = Instant.now();
-        long serial = Math.max(now.toEpochMilli(), roster.recoveredUpTo() + 1);
-        long term = now.getEpochSecond();
+                .orElseThrow();
+        if (Claims.dispute(source.held(), currentCopies(census, replies))) {
+            report(SEVERAL_CLUSTERS);
+            return;
+        }
+        awaitsRecovery = mayLackWrites(source.held(), roster, replies);
+        if (awaitsRecovery) {
+            report(
+                    "The catalog may lack its last jobs, since most members have an empty, copied or restored folder. Put their own disks back, or run 'catalog recover' to go on from these");
+            return;
+        }
+        Peer holder = source.holder();
+        long serial = Math.max(roster.edition().number(), roster.recoveredUpTo()) + 1;
+        // No choice between copies goes by this date. It spares the workers a wait for a term above that of a lost
+        // history.
+        long term = Instant.now().getEpochSecond();
         for (CopySummary copy : Lists.transform(all, Holding::copy)) {
             serial = Math.max(serial, copy.group().serial() + 1);
             term = Longs.max(term, copy.last().term() + 1, copy.acknowledged().term() + 1);
@@ -169,6 +196,29 @@ final class Founder {
         var _ = new CatalogRequest.Start(
                         new GroupId(serial, group), roster.knownBy(Set.of(certificate)), term, holder, best.get(), gap)
                 .sendToAll(transport, members, Census.TIMEOUT);
+    }
+
+    /**
+     * An acknowledged write lies on a majority. So it has reached the source, unless all of those members have lost their disks, or the source
+     * is from before the last recovery. A first founding that broke has acknowledged nothing.
+     */
+    private static boolean mayLackWrites(Holding source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        boolean isFirstSeed =
+                source.copy().wasNeverUsed() && !source.copy().group().equals(GroupId.NONE);
+        return roster.lineage().hasServed()
+                && !isFirstSeed
+                && (source.isOfOtherCatalogThan(roster)
+                        || roster.group()
+                                .hasMajority(member -> !requireNonNull(replies.get(Group.addressOf(member)))
+                                        .isOriginal()));
+    }
+
+    /** A copy that its node has set aside may be of any age. */
+    private static List<Holding> currentCopies(Census census, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        return replies.entrySet().stream()
+                .filter(reply -> census.has(reply.getKey(), MemberStanding::holdsCopy))
+                .flatMap(reply -> reply.getValue().copies().stream().limit(1))
+                .toList();
     }
 
     private void report(String obstacle) {

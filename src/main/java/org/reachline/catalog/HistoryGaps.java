@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -42,7 +43,8 @@ public final class HistoryGaps {
 
     /** Returns when that disk had last changed, for the latest such start. */
     public static Optional<Instant> olderDisk(Catalog.Lead lead) {
-        return Optional.ofNullable(lead.scan(WITNESSED).lastEntry())
+        return lead.scan(WITNESSED).entrySet().stream()
+                .max(Comparator.comparingLong(gap -> Long.parseLong(gap.getKey().substring(WITNESSED.length()))))
                 .map(gap -> Instant.ofEpochMilli(Longs.fromByteArray(gap.getValue())));
     }
 
@@ -53,16 +55,19 @@ public final class HistoryGaps {
     static boolean followsFrom(CopySummary source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
         Predicate<Peer> vouches = member -> requireNonNull(replies.get(Group.addressOf(member))).copies().stream()
                 .anyMatch(held -> held.vouched() && held.copy().group().equals(source.group()));
+        // A recovery by a release up to 0.6.0 shows only in the serial.
         boolean recovered = roster.recoveredUpTo() > 0 && source.group().serial() <= roster.recoveredUpTo();
         boolean overruled = replies.values().stream()
                 .flatMap(reply -> reply.copies().stream())
                 .filter(held -> held.copy().hasHadLeader())
                 .anyMatch(held -> held.madeUnder() != null
                         && held.madeUnder().isAkinTo(roster)
+                        && held.madeUnder().hasIdOf(roster)
                         && (held.copy().group().serial() > source.group().serial()
                                 || held.madeUnder().recoveredUpTo() > roster.recoveredUpTo()));
-        return !source.wasNeverUsed()
-                && (recovered || overruled || roster.group().hasMajority(vouches.negate()));
+        return roster.lineage().awaitsFirstStart()
+                || (!source.wasNeverUsed()
+                        && (recovered || overruled || roster.group().hasMajority(vouches.negate())));
     }
 
     /** Returns what a group's seed holds beyond its source. */

@@ -134,7 +134,8 @@ final class LocalCopyManager {
         return holdsCopy()
                 && shelves.current().stream()
                         .map(HeldCopy::label)
-                        .noneMatch(label -> label.roster().group().isSameAs(roster.group())
+                        .noneMatch(label -> (label.roster().hasIdOf(roster)
+                                        && label.roster().group().isSameAs(roster.group()))
                                 || label.group().random() == roster.madeIn()
                                 || label.group().serial() <= roster.recoveredUpTo());
     }
@@ -197,7 +198,7 @@ final class LocalCopyManager {
         return inspecting;
     }
 
-    /** Reads the copies of a list's catalog, from the latest group back to the first that has had a leader. For one thread. */
+    /** Reads the current copy of a list's cluster, and the others back to the first of its catalog that has had a leader. For one thread. */
     List<Holding> inspect(@Nullable Roster wanted) throws IOException {
         if (moved) {
             rescan();
@@ -207,10 +208,14 @@ final class LocalCopyManager {
         inspecting = true;
         try {
             for (HeldCopy held : own()) {
-                if (held.label().group().serial() >= enough && (wanted == null || isOf(wanted, held))) {
+                if ((held.label().group().serial() >= enough
+                                || shelves.current().contains(held))
+                        && (wanted == null || isOf(wanted, held))) {
                     CopySummary summary = inspectOrMend(held);
                     found.add(held.as(summary, folder.marks()));
                     if (isSurelyOwn(held)
+                            && wanted != null
+                            && wanted.hasIdOf(held.label().roster())
                             && summary.condition() == CopySummary.Condition.READ
                             && summary.hasHadLeader()) {
                         enough = summary.group().serial();
@@ -222,6 +227,16 @@ final class LocalCopyManager {
         }
         lostCopy(found).ifPresent(found::add);
         return found;
+    }
+
+    /** Tells whether this node still has the very files in which it last acknowledged writes, and not a backup or an empty disk. */
+    boolean hasOriginal() throws IOException {
+        for (HeldCopy held : own()) {
+            if (folder.marks().vouchFor(held.copy())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Stands for the writes that this member has noted, if its disk has gone back. They count like those of a damaged copy. */
@@ -263,7 +278,7 @@ final class LocalCopyManager {
     synchronized Copy seed(CatalogRequest.Start start, PagedTable loan) throws IOException {
         CopySummary source = start.source();
         boolean equal = !usable(summary -> summary.digest() == source.digest()).isEmpty();
-        Copy copy = create(new CopyLabel(start.group(), start.roster()), draft -> {
+        Copy copy = create(CopyLabel.ofRun(start.group(), start.roster()), draft -> {
             List<HeldCopy> usable = usable(_ -> true);
             Table own = equal
                     ? open(source.digest())
@@ -291,6 +306,15 @@ final class LocalCopyManager {
         notebook.erase();
     }
 
+    /** Makes a copy for a leader to fill. That of a newcomer lacks nothing that it has acknowledged, and is marked at once. */
+    synchronized Copy createEmpty(CopyLabel label, boolean isNewcomer) throws IOException {
+        return create(label, draft -> {
+            if (isNewcomer) {
+                folder.marks().add(draft);
+            }
+        });
+    }
+
     /** Makes a new current copy, and sets any other aside. */
     synchronized Copy create(CopyLabel label, CatalogFolder.Filling filling) throws IOException {
         move(() -> folder.create(label, filling));
@@ -302,15 +326,17 @@ final class LocalCopyManager {
         LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
     }
 
-    /** Notes that this member has caught up in a group. A full disk must not stop it for that. */
-    synchronized void vouchFor(GroupId group) {
+    /** Notes that this member has caught up in a group. A full disk must not stop it, so this only tells whether it could. */
+    synchronized boolean vouchFor(GroupId group) {
         try {
             folder.marks()
                     .keepOnly(currentOf(group)
                             .orElseThrow(() -> new IOException("it has moved"))
                             .copy());
+            return true;
         } catch (IOException e) {
             LOG.warn("This member's copy cannot be marked as complete: {}", e.toString());
+            return false;
         }
     }
 

@@ -17,6 +17,7 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.raft.Salvage;
 import org.reachline.platform.transport.Peer;
@@ -42,7 +43,10 @@ final class LocalLeftovers implements LeftoverCopies {
     /** Has none until this node has a list that is surely this cluster's, since only that tells whose a copy is. */
     @Override
     public List<Copy> list() {
-        return seat.roster().map(seat.listing()::trustIn).equals(Optional.of(Listing.Trust.PROVEN))
+        return seat.roster()
+                        .filter(seat.listing()::allows)
+                        .map(seat.listing()::trustIn)
+                        .equals(Optional.of(Listing.Trust.PROVEN))
                 ? copies.leftovers().stream().map(HeldCopy::copy).toList()
                 : List.of();
     }
@@ -100,6 +104,11 @@ final class LocalLeftovers implements LeftoverCopies {
                         seat.listing().members().stream().map(Group::addressOf),
                         seat.roster().stream().flatMap(roster -> roster.seen().stream()))
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public Lineage lineage() {
+        return seat.lineage();
     }
 
     private Optional<HeldCopy> find(Copy copy) {

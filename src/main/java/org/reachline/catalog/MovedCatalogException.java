@@ -9,9 +9,16 @@ import org.reachline.platform.transport.Peer;
 public final class MovedCatalogException extends IOException {
     private final transient List<Peer> members;
 
-    MovedCatalogException(Group members) {
+    private final String catalogId;
+
+    MovedCatalogException(Group members, String catalogId) {
         super("the catalog needs no recovery: it has moved to " + members.names());
         this.members = members.members();
+        this.catalogId = catalogId;
+    }
+
+    public String catalogId() {
+        return catalogId;
     }
 
     public List<Peer> members() {

@@ -31,10 +31,12 @@ final class OperatorCalls {
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
 
     private final Transport transport;
+    private final String catalogId;
     private final Set<String> ofOtherRelease = new ConcurrentSkipListSet<>();
     private final Map<Peer, String> troubles = new ConcurrentHashMap<>();
 
-    OperatorCalls(Transport transport) {
+    OperatorCalls(Transport transport, String catalogId) {
+        this.catalogId = catalogId;
         this.transport = transport;
     }
 
@@ -64,11 +66,11 @@ final class OperatorCalls {
         }
     }
 
-    /** Waits until there is a leader, and returns a census that shows it. */
+    /** Waits until the connection file's catalog has a leader, and returns a census that shows it. */
     Census awaitLeader(Collection<Peer> nodes) throws IOException, InterruptedException {
         Stopwatch time = AwakeClock.startWatch();
         do {
-            Census census = census(nodes);
+            Census census = census(nodes).ofCatalog(catalogId);
             if (census.leader().isPresent()) {
                 return census;
             }

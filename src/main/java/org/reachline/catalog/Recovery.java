@@ -10,6 +10,7 @@ import org.reachline.platform.transport.Peer;
  * What a recovery has merged, and so what the catalog may lack: whatever was acknowledged after {@code lastChange} and
  * reached only members in {@code unheard}.
  *
+ * @param catalogId the new catalog's, for the connection file
  * @param sources the nodes that had a copy; empty if none had one, and the catalog starts empty
  * @param lastChange when the latest of those last changed; empty if none ever did
  * @param unheard the former members that did not answer, or had lost their copy
@@ -18,6 +19,7 @@ import org.reachline.platform.transport.Peer;
  * @param leftovers the copies that are not merged, or only in part
  */
 public record Recovery(
+        String catalogId,
         List<Peer> sources,
         Optional<Instant> lastChange,
         List<Peer> unheard,

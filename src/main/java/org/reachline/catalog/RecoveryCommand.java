@@ -33,8 +33,8 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
 /**
- * One run of {@code catalog recover}. It only hands out a new list of members, and waits: they found a group as after any
- * restart, and merge every copy that turns up, then or later. So it drops nothing, and can be repeated with any words.
+ * One run of {@code catalog recover}. It only hands out a list of members with a new {@link Lineage}, and waits: they found a group as after any
+ * restart, and import every copy that turns up, then or later. So it drops nothing, and can be repeated with any words.
  */
 final class RecoveryCommand {
     /** A busy member may miss a look, and members that have only just started need a moment to found a group. */
@@ -48,16 +48,19 @@ final class RecoveryCommand {
     private final Transport transport;
     private final OperatorCalls calls;
     private final List<Peer> known;
+    private final String catalogId;
     private final List<Peer> additions;
     private final List<Peer> nodes;
     private final Duration longestBreak;
 
-    RecoveryCommand(Transport transport, List<Peer> known, List<Peer> additions, Duration longestBreak) {
+    RecoveryCommand(
+            Transport transport, List<Peer> known, String catalogId, List<Peer> additions, Duration longestBreak) {
+        this.catalogId = catalogId;
         this.longestBreak = longestBreak;
         this.transport = transport;
         this.known = known;
         this.additions = additions;
-        calls = new OperatorCalls(transport);
+        calls = new OperatorCalls(transport, catalogId);
         nodes = Stream.concat(known.stream(), additions.stream()).toList();
     }
 
@@ -136,7 +139,7 @@ final class RecoveryCommand {
                         .flatMap(each -> each.listing().members().stream())
                         .toList())
                 .knownBy(Set.of(certificateIn(census)))
-                .recoveredOn(group, highest(copies, copy -> copy.group().serial()), System.currentTimeMillis());
+                .recoveredOn(group, highest(copies, copy -> copy.group().serial()), idsIn(census));
         // The checks may have taken long enough for the members to resume, or for another recovery to end.
         if (hasConfirmedLeader(calls.census(answering), newest)) {
             throw needless();
@@ -150,6 +153,7 @@ final class RecoveryCommand {
                 awaitOutcome(list, answering.stream().filter(canWrite).toList(), true);
         List<String> holders = sources.keySet().stream().map(Peer::name).toList();
         return new Recovery(
+                list.lineage().id(),
                 census.standings()
                         .map(MemberStanding::node)
                         .filter(node -> holders.contains(node.name()))
@@ -176,12 +180,12 @@ final class RecoveryCommand {
         if (lists.isEmpty()) {
             return Optional.empty();
         }
-        Listing file = new Listing(certificateIn(census), nodes);
+        Listing file = new Listing(certificateIn(census), nodes, catalogId);
         Claims claims = new Claims(census, file);
         Optional<Roster> surest = lists.stream()
                 .filter(list -> file.trustIn(list) == Listing.Trust.PROVEN)
                 .findAny()
-                .or(claims::forRecovery);
+                .or(claims::agreed);
         Roster newest = Stream.concat(surest.stream(), lists.stream())
                 .reduce(file::choose)
                 .orElseThrow();
@@ -190,17 +194,30 @@ final class RecoveryCommand {
                         && !lists.stream().allMatch(newest::owns))) {
             throw new IOException(
                     "nothing was changed, since the nodes hold copies of different clusters, and none shows that it is this one's. "
-                            + "Stop the nodes whose disks are another cluster's, and run this again");
+                            + Claims.ADVICE);
         }
         return Optional.of(newest);
     }
 
+    /** Returns the ids of this cluster's catalogs that the answers and the connection files name. */
+    private List<String> idsIn(Census census) {
+        Stream<String> ofNodes = census.standings()
+                .flatMap(node -> Stream.concat(
+                        Stream.of(node.listing().catalogId()),
+                        Stream.ofNullable(node.roster())
+                                .filter(list -> node.listing().trustIn(list) != Listing.Trust.FOREIGN)
+                                .flatMap(list -> list.lineage().ids().stream())));
+        return Stream.concat(Stream.of(catalogId), ofNodes).distinct().toList();
+    }
+
+    /** A leader makes a recovery needless only if its catalog has no rival. */
     private boolean hasConfirmedLeader(Census census, Optional<Roster> newest) {
         // A leader that this command cannot reach is asked through its followers.
         List<Peer> claimants = census.answers().keySet().stream()
                 .filter(node -> census.has(node, standing -> standing.run() != null))
                 .toList();
-        return newest.isPresent()
+        return newest.filter(list -> idsIn(census).stream().allMatch(list.lineage()::covers))
+                        .isPresent()
                 && !new CatalogRequest.ConfirmLeader()
                         .sendToAll(transport, claimants, Census.TIMEOUT)
                         .isEmpty();
@@ -212,11 +229,16 @@ final class RecoveryCommand {
         boolean isReached = known.stream().anyMatch(node -> census.has(node, standing -> standing.run() != null));
         if (list.recoveredUpTo() == 0
                 || !additions.stream().allMatch(group::contains)
-                || (known.size() == group.members().size() && known.stream().allMatch(group::contains))) {
-            throw isReached ? needless() : new MovedCatalogException(group);
+                || (known.size() == group.members().size()
+                        && known.stream().allMatch(group::contains)
+                        && list.lineage().id().equals(catalogId))) {
+            throw isReached
+                    ? needless()
+                    : new MovedCatalogException(group, list.lineage().id());
         }
         List<Peer> absent = known.stream().filter(node -> !group.contains(node)).toList();
         return new Recovery(
+                list.lineage().id(),
                 List.of(),
                 Optional.empty(),
                 absent,
@@ -246,7 +268,8 @@ final class RecoveryCommand {
             throws IOException, InterruptedException {
         Set<Peer> asked = Sets.union(Set.copyOf(list.group().members()), Set.copyOf(holders));
         for (Stopwatch time = AwakeClock.startWatch(); ; Thread.sleep(OperatorCalls.PAUSE)) {
-            Census census = calls.census(asked, list, roster -> roster.group().members());
+            Census census = calls.census(asked, list, roster -> roster.group().members())
+                    .ofCatalog(list.lineage().id());
             RunStanding leader = census.leader()
                     .filter(each -> each.roster() != null && !list.isNewerThan(each.roster()))
                     .map(MemberStanding::run)
@@ -313,6 +336,9 @@ final class RecoveryCommand {
     }
 
     private static boolean mayResume(Census census, Optional<Roster> newest) {
+        if (census.standings().anyMatch(MemberStanding::awaitsRecovery)) {
+            return false;
+        }
         return census.electable().findAny().isPresent()
                 || newest.filter(roster ->
                                 census.silent(roster.group().members()).isEmpty())

@@ -88,19 +88,22 @@ final class ReplicaRunner {
         order.guard().admit(new Floor(start.term(), start.position()));
         start(
                 new Admission(
-                        new CopyLabel(start.group(), start.roster()),
+                        CopyLabel.ofRun(start.group(), start.roster()),
                         start.roster().group(),
                         order.guard()),
                 () -> copies.seed(start, loan));
     }
 
-    /** Runs in a group that exists. A copy that is of another group or damaged is set aside, and the leader sends one. */
-    void rejoin(Admission admission) throws IOException {
+    /** Runs in a group that exists. A copy that is of another group or damaged is set aside, and the leader sends one.
+     *
+     * @param isNewcomer whether this node is being added, so that no write relies on what it held before
+     */
+    void rejoin(Admission admission, boolean isNewcomer) throws IOException {
         boolean resumes = copies.currentOf(admission.group()).isPresent();
         try {
             start(admission, () -> {
                 if (!resumes) {
-                    return copies.create(admission.label(), _ -> {});
+                    return copies.createEmpty(admission.label(), isNewcomer);
                 }
                 Copy copy = copies.currentOf(admission.group()).orElseThrow().copy();
                 copy.writeLabel(admission.label());

@@ -29,6 +29,7 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.catalog.raft.Admission;
@@ -76,6 +77,9 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private volatile @Nullable Roster stored;
     private @Nullable Replica caughtUp;
+
+    /** Whether the copy of the run that has caught up is marked as this node's original. */
+    private boolean marked;
 
     private volatile String lastTrouble = "";
 
@@ -137,6 +141,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 copies.listOfCurrent().orElse(null),
                 seat.pledge(),
                 runner.replica().isEmpty() && (seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
+                founder.awaitsRecovery(),
                 runner.replica().map(Replica::glance).orElse(null),
                 runner.soleRun().orElse(null));
     }
@@ -185,7 +190,12 @@ final class ReplicaSupervisor implements AutoCloseable {
         CensusPoller.Part part = partOf(own, poller.last());
         Census census = poller.poll(own, part);
         Roster roster = own.roster();
-        if (roster != null) {
+        if (roster != null && !seat.listing().allows(roster)) {
+            if (poller.hasTriedAll()) {
+                report(
+                        "its connection file names a recovered catalog, and it has found only another. Start the members in that file. If they are gone, run 'catalog recover'");
+            }
+        } else if (roster != null) {
             follow(census, own, roster);
             if (poller.hasTriedAll() && resumption.resumeIfDue(census, own)) {
                 return;
@@ -210,7 +220,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     /**
      * Returns a new list if a minority has moved with its copies to the addresses in the connection file, and no leader is left to add it there.
-     * Whatever may still run at the old addresses is too few to serve. The list is not dated, so that it outranks no later change.
+     * Whatever may still run at the old addresses is too few to serve. The list gets the least edition, so that it outranks no later change.
      */
     private Optional<Roster> withNewAddresses(Roster roster, Census census) {
         Group listed = roster.group();
@@ -225,7 +235,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 && listed.hasMajority(found::contains)
                 && seat.listing().trustIn(roster) == Listing.Trust.PROVEN
                 && census.electable().findAny().isEmpty();
-        return due ? Optional.of(roster.changedTo(new Group(found), GroupId.NONE, 0)) : Optional.empty();
+        return due ? Optional.of(roster.changedTo(new Group(found), GroupId.NONE, Position.NONE)) : Optional.empty();
     }
 
     private CensusPoller.Part partOf(MemberStanding own, Census census) {
@@ -276,7 +286,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                 && leader.invited().member(transport.self().name()).isPresent()
                 && seat.rejoin(before, guard, leaders)) {
             guard.admit(new Floor(leader.term(), leader.last()));
-            runner.rejoin(new Admission(new CopyLabel(leader.group(), leaders), leader.invited(), guard));
+            runner.rejoin(
+                    new Admission(CopyLabel.ofRun(leader.group(), leaders), leader.invited(), guard),
+                    leader.members().member(transport.self().name()).isEmpty());
         }
     }
 
@@ -298,7 +310,7 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (!replica.equals(caughtUp) && replica.hasCaughtUp()) {
             caughtUp = replica;
             lastTrouble = "";
-            copies.vouchFor(replica.group());
+            marked = copies.vouchFor(replica.group());
             LOG.info("This catalog member has caught up, and counts again");
             List<Peer> former = replica.read(table -> table.get(FORMER_MEMBERS_KEY))
                     .map(bytes -> Cbor.read(bytes, FormerMembers.class).peers())
@@ -306,6 +318,7 @@ final class ReplicaSupervisor implements AutoCloseable {
             // A connection file names nobody who joins later, so no founding need wait for this one's nodes again.
             seat.learn(
                     seat.roster().orElseThrow().having(seat.listing().members()).having(former));
+            seat.noteServed(replica.group());
             copies.discardLeftoversOf(replica.group());
         }
         issueListIfChanged(replica);
@@ -318,7 +331,8 @@ final class ReplicaSupervisor implements AutoCloseable {
         if (members.isEmpty()) {
             return;
         }
-        Roster next = roster.changedTo(members.get(), replica.group(), System.currentTimeMillis());
+        Roster next =
+                roster.changedTo(members.get(), replica.group(), replica.reach().position());
         boolean confirmed = lead.get()
                 .map(held -> held.confirm()
                         .orTimeout(Census.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
@@ -342,6 +356,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                 sinceRescan.reset().start();
                 copies.rescan();
                 copies.disownAbsentCopies();
+                runner.replica()
+                        .filter(run -> !marked && run.equals(caughtUp))
+                        .ifPresent(run -> marked = copies.vouchFor(run.group()));
             }
             Optional<MemberStanding> leader = poller.last().leader().filter(node -> node.process() != process);
             if (leader.isPresent()) {

@@ -66,13 +66,8 @@ final class Resumption {
                 && note.members()
                         .hasMajority(member ->
                                 member.name().equals(own.node().name()) || census.has(member, witnesses::contains));
-        // A recovery that went on without them has rewritten the connection file so.
-        boolean isLeftOut = own.listing().members().stream()
-                .noneMatch(listed -> census.has(
-                        listed,
-                        node -> own.isOfSameNodeAs(node) || witnesses.stream().anyMatch(node::isOfSameNodeAs)));
+
         return isBorneOut
-                && !isLeftOut
                 && notebook.isYoungerThan(LONGEST_BREAK)
                 && resume(note, requireNonNull(witnesses.getFirst().roster()));
     }
@@ -89,7 +84,7 @@ final class Resumption {
         }
         LOG.debug("This catalog member goes on from {}", note);
         guard.admit(new Floor(Math.max(note.term(), copy.last().term()), copy.last()));
-        runner.rejoin(new Admission(new CopyLabel(note.group(), roster), note.members(), guard));
+        runner.rejoin(new Admission(CopyLabel.ofRun(note.group(), roster), note.members(), guard), false);
         return true;
     }
 }

@@ -6,6 +6,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 
@@ -35,6 +37,10 @@ final class Seat {
         return Optional.ofNullable(roster);
     }
 
+    synchronized Lineage lineage() {
+        return roster == null ? Lineage.FIRST : roster.lineage();
+    }
+
     /** Returns the guard of the group that this node waits for or runs in. */
     synchronized Optional<Guard> guard() {
         return Optional.ofNullable(guard).filter(held -> !held.isClosed());
@@ -49,7 +55,7 @@ final class Seat {
         roster = roster == null ? stored : listing.choose(roster, stored);
     }
 
-    /** Takes note of a list. Other members than before, which its own group has not issued, close this member. */
+    /** Takes note of a list. A new catalog closes this member, and so do other members that its own group has not issued. */
     synchronized void learn(@Nullable Roster heard) {
         if (heard == null || (roster == null && listing.trustIn(heard) == Listing.Trust.FOREIGN)) {
             return;
@@ -64,11 +70,13 @@ final class Seat {
     /** Closes any run, and waits for a new group. */
     synchronized void pledge(CatalogRequest.Close close) {
         if (roster != null && listing.trustIn(roster) != Listing.Trust.PROVEN && !roster.isAkinTo(close.roster())) {
-            // The founder has weighed the claims.
+            // The founder has found that the members hold no other cluster's copy.
             roster = close.roster();
         }
         learn(close.roster());
-        checkState(fits(close.roster(), close.group()), "there is a newer list of members");
+        checkState(
+                fits(close.roster(), close.group()),
+                "there is a newer list of members, or this node is of another catalog");
         take(new Guard(close.group()));
         awaitsStart = true;
     }
@@ -86,6 +94,13 @@ final class Seat {
         Optional<Order> taken = Optional.ofNullable(order);
         order = null;
         return taken;
+    }
+
+    /** Notes that the catalog of a group in which this node runs has started. A recovery that has come since has closed that run. */
+    synchronized void noteServed(GroupId group) {
+        if (roster != null && pledge() == group.random()) {
+            roster = roster.served();
+        }
     }
 
     /** Tells whether this node waits for a founder's last call. */
@@ -114,7 +129,10 @@ final class Seat {
 
     /** Tells whether the newest list allows a group that knows another list to go on. */
     synchronized boolean fits(Roster known, long group) {
-        return roster != null && (roster.group().isSameAs(known.group()) || roster.madeIn() == group);
+        return roster != null
+                && listing.allows(roster)
+                && roster.hasIdOf(known)
+                && (roster.group().isSameAs(known.group()) || roster.madeIn() == group);
     }
 
     private void take(Guard next) {

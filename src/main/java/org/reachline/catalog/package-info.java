@@ -8,8 +8,9 @@
  *       ReplicaSupervisor} and {@code guard}), or by a note in memory that running members bear out ({@code Resumption}).
  *   <li>Without a leader, all members together found a new group ({@code Founder}). They also wait for any node that a
  *       member's connection file names and that the catalog has never had.
- *   <li>Every other copy of this catalog is merged into that, and only then deleted ({@code leftover}).
- *   <li>The newest list of members wins ({@code Seat}), so two catalogs that meet become one.
+ *   <li>If most of their disks are empty or copied, they wait for the operator. A recovery makes a catalog with a new id ({@code
+ *       protocol.Lineage}). Nodes follow an id that replaces their own, and ignore any other. No clock orders anything.
+ *   <li>Every other copy of this cluster is imported, which only inserts, and is deleted only then ({@code leftover}).
  * </ol>
  *
  * <p>A write goes from {@code BatchingLead} through {@code raft.Replica} and Ratis's log into {@code disk.Table}. A

@@ -47,7 +47,8 @@ final class CatalogCommand {
     private CommandSpec spec;
 
     private interface Change {
-        List<Peer> apply(CatalogAdmin admin) throws IOException, InterruptedException;
+        /** Returns what the connection file is to hold afterwards. */
+        ClusterFile apply(CatalogAdmin admin, ClusterFile before) throws IOException, InterruptedException;
     }
 
     @Command(name = "replace", description = "Make a running node a member in place of another. Nothing is lost.")
@@ -59,10 +60,10 @@ final class CatalogCommand {
                     String successor)
             throws IOException, InterruptedException {
         Peer node = runningNode(connection, successor);
-        change(connection, admin -> {
+        change(connection, (admin, before) -> {
             List<Peer> both = admin.beginToReplace(former, node);
             connection.read().withCatalog(both).write(changing(connection));
-            return admin.replace(former, node);
+            return before.withCatalog(admin.replace(former, node));
         });
     }
 
@@ -72,14 +73,14 @@ final class CatalogCommand {
             @Parameters(paramLabel = "NODE", description = "A node's name, as status shows it.") String name)
             throws IOException, InterruptedException {
         Peer node = runningNode(connection, name);
-        change(connection, admin -> admin.add(node));
+        change(connection, (admin, before) -> before.withCatalog(admin.add(node)));
     }
 
     @Command(
             name = "recover",
             description = {
-                "Restart a catalog that has no leader because members are gone for good, from the copies that are left.",
-                "What only the missing members held is merged if they return. Start and reconnect every member that you can first: a majority that is only cut off would serve on beside it. If half of the members or more are silent, it first waits 30 seconds for them. It also joins two catalogs that serve side by side."
+                "Start a new catalog from the copies that are left, after a restore or when members are gone for good.",
+                "What only the missing members held is merged if they return. Start and reconnect every member that you can first: a majority that is only cut off would serve on beside it. If half of the members or more are silent, it first waits 30 seconds for them. It also joins two catalogs that serve side by side, if you name the nodes of both."
             })
     void recover(
             @Mixin ConnectionOption connection,
@@ -94,14 +95,14 @@ final class CatalogCommand {
             throws IOException, InterruptedException {
         List<Peer> nodes = MemberAddresses.parse(Objects.requireNonNullElse(additions, List.of()));
         List<Leftover> unmerged = new ArrayList<>();
-        change(connection, admin -> {
+        change(connection, (admin, before) -> {
             Recovery recovery;
             try {
                 recovery = admin.recover(nodes, startEmpty);
             } catch (MovedCatalogException moved) {
                 out().println(
                                 "The catalog needs no recovery, but has moved to other members. Use 'catalog add' or 'catalog replace' to change them.");
-                return moved.members();
+                return before.withCatalog(moved.members()).withCatalogId(moved.catalogId());
             }
             describe(recovery);
             recovery.leftovers().stream()
@@ -112,7 +113,7 @@ final class CatalogCommand {
                         + names(recovery.unwritable()) + ".");
             }
 
-            return recovery.members();
+            return before.withCatalog(recovery.members()).withCatalogId(recovery.catalogId());
         });
         if (!unmerged.isEmpty()) {
             throw new IOException(
@@ -136,7 +137,7 @@ final class CatalogCommand {
         Peer holder = runningNode(connection, name);
         ClusterFile cluster = read(connection);
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            Optional<String> kept = new CatalogAdmin(transport, cluster.catalog()).accept(holder, folder);
+            Optional<String> kept = new CatalogAdmin(transport, cluster.listing()).accept(holder, folder);
             out().println(kept.map(cause -> "The copy is kept: " + Printable.lines(cause))
                     .orElse("The copy's jobs and results are in the catalog."));
         }
@@ -146,12 +147,12 @@ final class CatalogCommand {
         ClusterFile cluster = read(connection);
         requireRewritable(connection.file());
 
-        List<Peer> members;
+        ClusterFile changed;
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            members = change.apply(new CatalogAdmin(transport, cluster.catalog()));
+            changed = change.apply(new CatalogAdmin(transport, cluster.listing()), cluster);
         }
-        out().println("The catalog's members are now " + names(members) + ".");
-        cluster.withCatalog(members).write(connection.file());
+        out().println("The catalog's members are now " + names(changed.catalog()) + ".");
+        changed.write(connection.file());
         Files.deleteIfExists(changing(connection));
         out().println("Updated " + connection.file() + ". Replace its other copies with it.");
     }
@@ -231,7 +232,7 @@ final class CatalogCommand {
     /** Former members serve no HTTP, but know their successors. */
     private static ClusterFile withPresentMembers(ClusterFile cluster) throws IOException, InterruptedException {
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            return cluster.withCatalog(new CatalogAdmin(transport, cluster.catalog()).members());
+            return cluster.withCatalog(new CatalogAdmin(transport, cluster.listing()).members());
         }
     }
 

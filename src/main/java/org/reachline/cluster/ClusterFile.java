@@ -3,6 +3,11 @@ package org.reachline.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -11,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.transport.Credentials;
@@ -20,8 +26,16 @@ import org.reachline.platform.transport.Peer;
  * The connection file: all that a client or a new node needs to reach a cluster.
  *
  * @param catalog the catalog's members; one that is still up is enough
+ * @param catalogId the id that the last recovery gave the catalog, or else empty. Members and commands with this file refuse any earlier catalog, and
+ *     any that was recovered apart from it.
  */
-public record ClusterFile(int version, List<Peer> catalog, Credentials credentials) {
+public record ClusterFile(
+        int version,
+        List<Peer> catalog,
+        Credentials credentials,
+
+        @JsonProperty("catalog_id") @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        String catalogId) {
     private static final int VERSION = 1;
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
@@ -34,7 +48,30 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
         checkArgument(
                 catalog.stream().map(Peer::name).distinct().count() == catalog.size(),
                 "two catalog members have the same name");
+        checkArgument(catalogId.matches("[\\w-]*"), "its catalog_id is malformed");
         catalog = List.copyOf(catalog);
+    }
+
+    /** Describes a cluster whose catalog has not been recovered. */
+    public ClusterFile(int version, List<Peer> catalog, Credentials credentials) {
+        this(version, catalog, credentials, Lineage.FIRST.id());
+    }
+
+    /** The form in a file. The mapper requires every part of a constructor, and the id is optional. */
+    private static final class Stored {
+        private final ClusterFile required;
+
+        @JsonProperty("catalog_id")
+        @JsonSetter(nulls = Nulls.FAIL)
+        private String catalogId = Lineage.FIRST.id();
+
+        @JsonCreator
+        Stored(
+                @JsonProperty("version") int version,
+                @JsonProperty("catalog") List<Peer> catalog,
+                @JsonProperty("credentials") Credentials credentials) {
+            required = new ClusterFile(version, catalog, credentials);
+        }
     }
 
     /** Describes a new cluster, with a secret of its own. */
@@ -49,9 +86,9 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
 
     public static ClusterFile read(Path file) throws IOException {
         try {
-            ClusterFile content = JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
-            checkArgument(content != null, "%s is not a Reachline connection file: it holds no JSON object", file);
-            return content;
+            Stored stored = JSON.readValue(Files.readAllBytes(file), Stored.class);
+            checkArgument(stored != null, "%s is not a Reachline connection file: it holds no JSON object", file);
+            return stored.required.withCatalogId(stored.catalogId);
         } catch (JacksonException e) {
             throw new IllegalArgumentException(
                     file + " is not a Reachline connection file: " + ClusterFileErrors.describe(e));
@@ -61,7 +98,7 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
     /** Returns what this file says of the catalog. */
     public Listing listing() {
         return new Listing(
-                Hashing.sha256().hashString(credentials.certificate(), UTF_8).toString(), catalog);
+                Hashing.sha256().hashString(credentials.certificate(), UTF_8).toString(), catalog, catalogId);
     }
 
     /** Tells whether a member has a node's name. Its machine's label may be another. */
@@ -75,11 +112,15 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
     }
 
     public ClusterFile withCatalog(List<Peer> members) {
-        return new ClusterFile(version, members, credentials);
+        return new ClusterFile(version, members, credentials, catalogId);
+    }
+
+    public ClusterFile withCatalogId(String id) {
+        return new ClusterFile(version, catalog, credentials, id);
     }
 
     /** Returns the file for a client that has a token, and nothing with which to join or pose as a node. */
     public ClusterFile forClient(String token) {
-        return new ClusterFile(version, catalog, credentials.forClient(token));
+        return new ClusterFile(version, catalog, credentials.forClient(token), catalogId);
     }
 }

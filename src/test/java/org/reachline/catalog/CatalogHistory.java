@@ -74,7 +74,7 @@ final class CatalogHistory implements AutoCloseable {
     }
 
     private interface Command {
-        List<Peer> runWith(CatalogAdmin admin) throws IOException, InterruptedException;
+        Listing runWith(CatalogAdmin admin, Listing file) throws IOException, InterruptedException;
     }
 
     final JobTakingNode.Clients clients = new JobTakingNode.Clients();
@@ -93,9 +93,9 @@ final class CatalogHistory implements AutoCloseable {
     private final MemoryNetwork network = new MemoryNetwork();
     private final DelayingTransport.Weather weather;
     private final Map<String, JobTakingNode> running = new TreeMap<>();
-    private final Map<String, List<Peer>> files = new HashMap<>();
+    private final Map<String, Listing> files = new HashMap<>();
     private final ListMultimap<String, Path> backups = ArrayListMultimap.create();
-    private volatile List<Peer> newestFile;
+    private volatile Listing newestFile;
     private String certificate = "certificate";
     private Thread operator = new Thread(() -> {});
 
@@ -115,12 +115,12 @@ final class CatalogHistory implements AutoCloseable {
         names = Stream.of("a", "b", "c", "d", "e")
                 .map(name -> name + (promised ? "p" : "") + (keepsMemory ? "m" : "") + seed)
                 .toList();
-        newestFile = names.stream()
+        newestFile = TestGroup.listing(names.stream()
                 .limit(promised || random.nextInt(4) > 0 ? 3 : 1)
                 .map(MemoryNetwork::peer)
-                .toList();
-        for (Peer member : newestFile) {
-            CatalogMember.form(root.resolve(member.name()), TestGroup.listing(newestFile));
+                .toList());
+        for (Peer member : newestFile.members()) {
+            CatalogMember.form(root.resolve(member.name()), newestFile);
         }
         names.forEach(name -> files.put(name, newestFile));
         start(names);
@@ -128,22 +128,30 @@ final class CatalogHistory implements AutoCloseable {
     }
 
     void run(int count) throws IOException {
-        run(count, List.of());
+        run(count, promised ? Step.REPLACE : Step.LATER_DISK, List.of());
+    }
+
+    /** Any number of disks may be emptied or replaced by their copies, but the operator accepts no loss. */
+    void runWithoutRecoveries(int count) throws IOException {
+        run(count, Step.REPLACE, List.of(Step.RESTORE, Step.UPDATE_FILE));
     }
 
     void runWithDamageAndNewSecrets(int count) throws IOException {
-        run(count, List.of(Step.DAMAGE, Step.DAMAGE, Step.DAMAGE, Step.DAMAGE, Step.NEW_SECRET, Step.NEW_SECRET));
+        run(
+                count,
+                Step.LATER_DISK,
+                List.of(Step.DAMAGE, Step.DAMAGE, Step.DAMAGE, Step.DAMAGE, Step.NEW_SECRET, Step.NEW_SECRET));
     }
 
     /** Each seed has its own mix of faults, so that rare ones meet. */
-    private void run(int count, List<Step> further) throws IOException {
+    private void run(int count, Step last, List<Step> further) throws IOException {
         List<Step> mix = new ArrayList<>(
                 List.of(Step.START, Step.START, Step.START, Step.HEAL, Step.HEAL, Step.BACK_UP, Step.BACK_UP));
         mix.addAll(further);
-        for (Step step : EnumSet.range(Step.START, promised ? Step.REPLACE : Step.LATER_DISK)) {
+        for (Step step : EnumSet.range(Step.START, last)) {
             mix.addAll(Collections.nCopies(random.nextInt(3), step));
         }
-        if (!promised) {
+        if (last == Step.LATER_DISK) {
             mix.addAll(List.of(Step.SECOND_CATALOG, Step.LATER_DISK, Step.GO_BACK));
         }
         for (int step = 0; step < count; step++) {
@@ -247,7 +255,10 @@ final class CatalogHistory implements AutoCloseable {
             case RECOVER -> {
                 List<Peer> named =
                         some.stream().limit(2).map(MemoryNetwork::peer).toList();
-                command(some.getFirst(), admin -> admin.recover(named, true).members());
+                command(some.getFirst(), (admin, file) -> {
+                    Recovery done = admin.recover(named, true);
+                    return new Listing(file.certificate(), done.members(), done.catalogId());
+                });
             }
             case UPDATE_FILE -> some.forEach(name -> files.put(name, newestFile));
             case SECOND_CATALOG -> {
@@ -275,17 +286,24 @@ final class CatalogHistory implements AutoCloseable {
                 swapDisks(
                         names,
                         name -> name.equals(some.getFirst()) ? backups.get(name).getFirst() : null);
+                endCommand();
+                take(Step.RECOVER, some.subList(0, 1));
             }
         }
     }
 
     private void replace(String successor) {
-        List<Peer> members = newestFile;
+        List<Peer> members = newestFile.members();
         String former = pick(members).name();
         boolean adds = !promised && random.nextBoolean();
         Peer node = MemoryNetwork.peer(successor);
         if (!members.contains(node)) {
-            command(successor, admin -> adds ? admin.add(node) : admin.replace(former, node));
+            command(
+                    successor,
+                    (admin, file) -> new Listing(
+                            file.certificate(),
+                            adds ? admin.add(node) : admin.replace(former, node),
+                            file.catalogId()));
         }
     }
 
@@ -294,10 +312,11 @@ final class CatalogHistory implements AutoCloseable {
         if (operator.isAlive() || !running.containsKey(beside)) {
             return;
         }
-        CatalogAdmin admin = TestGroup.promptAdmin(running.get(beside).transport, fileOf(beside));
+        Listing file = fileOf(beside);
+        CatalogAdmin admin = TestGroup.promptAdmin(running.get(beside).transport, file);
         operator = Thread.ofPlatform().start(() -> {
             try {
-                newestFile = command.runWith(admin);
+                newestFile = command.runWith(admin, file);
                 LOG.warn("Step: the command beside {} has made {}", beside, newestFile);
             } catch (IOException | IllegalArgumentException | InterruptedException refusal) {
                 LOG.warn("Step: the command beside {} has failed: {}", beside, refusal.toString());
@@ -312,8 +331,9 @@ final class CatalogHistory implements AutoCloseable {
         Uninterruptibles.joinUninterruptibly(operator);
     }
 
-    private List<Peer> fileOf(String name) {
-        return promised ? newestFile : files.get(name);
+    private Listing fileOf(String name) {
+        Listing file = promised ? newestFile : files.get(name);
+        return new Listing(certificate, file.members(), file.catalogId());
     }
 
     private void backUp(List<String> some) throws IOException {
@@ -398,7 +418,7 @@ final class CatalogHistory implements AutoCloseable {
                         new JobTakingNode(
                                 transport,
                                 root.resolve(name),
-                                new Listing(certificate, fileOf(name)),
+                                fileOf(name),
                                 TestGroup.memoryOf(root, name).filter(_ -> keepsMemory),
                                 clients));
             }

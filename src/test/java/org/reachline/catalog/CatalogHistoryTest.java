@@ -86,7 +86,22 @@ class CatalogHistoryTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void soItDoesWithDamagedFilesAndNewSecrets(long seed) throws IOException {
+    void withoutARecoveryNothingIsEverDeniedHoweverManyDisksAreEmptiedOrCopiedBack(long seed) throws IOException {
+        // The nodes' names hold the seed, and must differ from those of the other histories.
+        try (CatalogHistory history = new CatalogHistory(root, disks, seed + 1_000_000, false)) {
+            history.runWithoutRecoveries(STEPS);
+            var _ = history.settles();
+
+            assertThat(history.clients.denied)
+                    .as("denied or changed with seed %d, after %s", seed, history.steps)
+                    .isEmpty();
+            assertThat(history.clients.failures).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void oneCatalogInTheEndServesAllAlsoWithDamagedFilesAndNewSecrets(long seed) throws IOException {
         try (CatalogHistory history = new CatalogHistory(root, disks, -seed, false)) {
             history.runWithDamageAndNewSecrets(STEPS);
             if (!history.settles()) {

@@ -94,7 +94,7 @@ class CatalogTest {
     }
 
     @Test
-    void snapshotsReplaceTheLogAndReachAMemberThatWasAway() throws IOException {
+    void snapshotsReplaceTheLogAndReachAMemberThatWasAway() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
@@ -106,9 +106,7 @@ class CatalogTest {
             group.start("c");
             group.awaitCaughtUp("c");
             group.stop(group.names);
-            group.wipe("a");
-            group.wipe("b");
-            group.start(group.names);
+            group.startFromTheCopyOf("c");
             assertThat(group.get("job")).isEqualTo("kept");
         }
     }

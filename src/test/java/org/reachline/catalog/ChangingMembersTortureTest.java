@@ -162,7 +162,7 @@ class ChangingMembersTortureTest {
     }
 
     /** Only the writes since the backup may be lost. Other backups then hold the history that was cut off. */
-    private void restore(TestGroup group, String source) throws IOException {
+    private void restore(TestGroup group, String source) throws IOException, InterruptedException {
         stop(group, group.runningNames());
         group.backUp(source);
         backedUp.add(source);
@@ -183,6 +183,7 @@ class ChangingMembersTortureTest {
         history = kept;
         TestGroup.awaitClock(lostTerm);
         start(group, names());
+        assertThat(group.recoverFromTheseDisks(members).members()).isEqualTo(members);
     }
 
     /** Ends with a write that is acknowledged after the errors, and which the next power cut must not take. */

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -18,7 +19,10 @@ import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.Edition;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
@@ -66,7 +70,9 @@ final class CopyFiles {
                 .readRoster()
                 .orElse(copy.readLabel(TestGroup.listing(group.peers())).roster());
         // A recovery's generation was about its second.
-        long generation = roster.recoveredUpTo() == 0 ? 1 : roster.edition().number() / 1000 + 1000;
+        long generation = roster.recoveredUpTo() == 0
+                ? 1
+                : Math.max(roster.edition().number(), System.currentTimeMillis()) / 1000 + 1000;
         byte[] content = Bytes.concat(
                 Ints.toByteArray(1),
                 Cbor.write(Map.of(
@@ -74,6 +80,11 @@ final class CopyFiles {
         Files.write(copy.folder().resolve("group"), Bytes.concat(content, Ints.toByteArray(Checksum.of(content))));
         Files.deleteIfExists(group.folder(member).resolve("members"));
         Folders.deleteIfExists(aside(group, member));
+    }
+
+    /** Returns the list that a recovery by a release up to 0.6.0 made. It was ordered by its date, and had no id. */
+    static Roster recoveredByEarlierRelease(Group members, Instant date) {
+        return new Roster(new Edition(date.toEpochMilli(), 0), members, 0, 1, Set.of(), Set.of(), Lineage.FIRST);
     }
 
     /** Gives a stopped node the copy of a catalog with some values that has run under a certificate. */

@@ -114,7 +114,7 @@ class DamageTest {
     }
 
     @Test
-    void aMemberThatRejoinsWithADamagedLogGetsANewCopy() throws IOException {
+    void aMemberThatRejoinsWithADamagedLogGetsANewCopy() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "precious");
             group.put("later", "written");
@@ -125,9 +125,7 @@ class DamageTest {
             group.awaitCaughtUp("a");
             group.awaitNoLeftovers(group.names);
             group.stop(group.names);
-            group.wipe("b");
-            group.wipe("c");
-            group.start(group.names);
+            group.startFromTheCopyOf("a");
             assertThat(group.get("job")).isEqualTo("precious");
         }
     }
@@ -219,7 +217,7 @@ class DamageTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void rotInTheLogOfARunningMemberIsMendedWithoutLoss(int members) throws IOException {
+    void rotInTheLogOfARunningMemberIsMendedWithoutLoss(int members) throws Exception {
         try (TestGroup group = new TestGroup(root, members, IoErrorTest.WATCHFUL)) {
             group.put("job", "precious");
             group.put("later", "written");
@@ -229,10 +227,7 @@ class DamageTest {
             awaitTrue(() -> Files.notExists(log));
             group.awaitCaughtUp("a");
             group.stop(group.names);
-            for (String name : group.except("a")) {
-                group.wipe(name);
-            }
-            group.start(group.names);
+            group.startFromTheCopyOf("a");
             assertThat(group.get("job")).isEqualTo("precious");
             assertThat(group.get("later")).isEqualTo("written");
         }

@@ -85,7 +85,7 @@ class DiskFaultTest {
     }
 
     @Test
-    void aLogThatEndsBeforeItsSnapshotIsContinuedWithoutAGap() throws IOException {
+    void aLogThatEndsBeforeItsSnapshotIsContinuedWithoutAGap() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "first");
             group.awaitAllCaughtUp();
@@ -114,6 +114,7 @@ class DiskFaultTest {
                 group.wipe(other);
             }
             group.start(group.names);
+            group.recoverFromTheseDisks(group.peers());
             assertThat(group.get("job")).as("what its copy alone holds").isEqualTo("third");
             assertThat(group.get("large")).hasSize((int) TestGroup.QUICK.snapshotAfterBytes());
         }

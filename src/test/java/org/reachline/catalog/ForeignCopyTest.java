@@ -29,7 +29,6 @@ import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
-import org.reachline.testing.KnownIssue;
 
 /** Another cluster's copy counts for nothing, even if its list of members is newer. */
 class ForeignCopyTest {
@@ -137,8 +136,8 @@ class ForeignCopyTest {
             Files.move(group.folder("a"), group.folder("further"));
             group.restore("a");
             group.start("a", renewed);
-            group.leader();
-            group.start("further", renewed);
+            String id = group.recoverFromTheseDisks(group.peers()).catalogId();
+            group.start("further", new Listing(renewed.certificate(), group.peers(), id));
             awaitTrue(() ->
                     group.get("first").equals("kept") && group.get("second").equals("kept"));
         }
@@ -184,7 +183,7 @@ class ForeignCopyTest {
 
     @ParameterizedTest
     @CsvSource({"true", "false"})
-    void aMergedCopyThatStaysIsMergedAgainIntoARestoredCatalog(boolean holderRestarts) throws IOException {
+    void aMergedCopyThatStaysIsMergedAgainIntoARestoredCatalog(boolean holderRestarts) throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("first", "kept");
             group.stop("a");
@@ -196,7 +195,7 @@ class ForeignCopyTest {
             Listing renewed = new Listing("renewed certificate", group.peers());
             group.restore("a");
             group.start("a", renewed);
-            group.leader();
+            group.recoverFromTheseDisks(group.peers());
             group.start("further", renewed);
             awaitListed(group, "further", Leftover.State.MERGED);
             assertThat(group.get("second")).isEqualTo("kept");
@@ -204,9 +203,13 @@ class ForeignCopyTest {
             group.stop(holderRestarts ? List.of("further", "a") : List.of("a"));
             group.restore("a");
             group.start("a", renewed);
-            group.leader();
+            awaitTrue(() -> holderRestarts
+                    || group.standing("a")
+                            .filter(node -> !node.roster().lineage().id().isEmpty())
+                            .isPresent());
+            String id = group.recoverFromTheseDisks(group.peers()).catalogId();
             if (holderRestarts) {
-                group.start("further", renewed);
+                group.start("further", new Listing(renewed.certificate(), group.peers(), id));
             }
 
             awaitTrue(() -> group.get("second").equals("kept"));
@@ -261,62 +264,40 @@ class ForeignCopyTest {
         }
     }
 
-    @Test
-    void inAChangeOfSecretTheCatalogOfMostMembersPrevails() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            changeTheSecretBesideAForeignCopy(group, List.of("c"));
-
-            awaitForeign(group, "c");
-            assertUntouched(group, "c");
-        }
-    }
-
-    @Test
-    void inAChangeOfSecretOneCopyAgainstAnotherWaitsForTheOperator() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            changeTheSecretBesideAForeignCopy(group, List.of("b", "c"));
-
-            group.assertStalls();
-            assertThatThrownBy(() -> group.admin().recover(List.of(), false))
-                    .hasMessageContaining("different clusters");
-            group.stop("c");
-            group.wipe("c");
-            group.start("c", new Listing("renewed certificate", group.peers()));
-            assertThat(group.get("job")).isEqualTo("kept");
-        }
-    }
-
-    @Test
-    @KnownIssue(because = "nothing ties a new secret to the one before", failsWith = "the other cluster's job")
-    void inAChangeOfSecretItDoesNotPrevailEvenOnMostMembers() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"c, c", "b c, c", "b c, b c"})
+    void inAChangeOfSecretNoCopyPrevailsUntilTheOperatorHasRemovedTheForeignOnes(String wiped, String foreign)
+            throws Exception {
+        Listing renewed = new Listing("renewed certificate", List.of(peer("a"), peer("b"), peer("c")));
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
-            Roster foreign = foreignList(group.peers());
-            for (String name : group.except("a")) {
+            for (String name : List.of(wiped.split(" "))) {
                 group.wipe(name);
-                CopyFiles.plant(group, name, foreign, FOREIGN);
+            }
+            List<String> holders = List.of(foreign.split(" "));
+            for (String name : holders) {
+                CopyFiles.plant(group, name, foreignList(group.peers()), FOREIGN);
+            }
+            for (String name : group.names.reversed()) {
+                group.start(name, renewed);
             }
 
-            for (String name : group.names) {
-                group.start(name, new Listing("renewed certificate", group.peers()));
+            group.assertStalls();
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false))
+                    .hasMessageContaining("different clusters");
+
+            group.stop(holders);
+            for (String name : holders) {
+                group.wipe(name);
+                group.start(name, renewed);
             }
-
-            assertThat(group.get("foreign")).as("the other cluster's job").isEqualTo("absent");
-        }
-    }
-
-    private static void changeTheSecretBesideAForeignCopy(TestGroup group, List<String> wiped) throws IOException {
-        group.put("job", "kept");
-        group.awaitAllCaughtUp();
-        group.stop(group.names);
-        for (String name : wiped) {
-            group.wipe(name);
-        }
-        CopyFiles.plant(group, "c", foreignList(group.peers()), FOREIGN);
-        for (String name : group.names.reversed()) {
-            group.start(name, new Listing("renewed certificate", group.peers()));
+            if (wiped.equals("b c")) {
+                group.recoverFromTheseDisks(group.peers());
+            }
+            assertThat(group.get("job")).isEqualTo("kept");
+            assertThat(group.get("foreign")).isEqualTo("absent");
         }
     }
 
@@ -339,8 +320,8 @@ class ForeignCopyTest {
 
     private static Roster foreignList(List<Peer> members) {
         Group group = new Group(members);
-        long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
-        return Roster.first(group).knownBy(Set.of("another certificate")).recoveredOn(group, 1, tomorrow);
+        return CopyFiles.recoveredByEarlierRelease(group, Instant.now().plus(Duration.ofDays(1)))
+                .knownBy(Set.of("another certificate"));
     }
 
     private static void assertUntouched(TestGroup group, String holder) throws IOException {

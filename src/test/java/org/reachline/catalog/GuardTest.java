@@ -48,11 +48,12 @@ class GuardTest {
     }
 
     @Test
-    void aWipedDiskWaitsForTheOnlyHolder() throws IOException {
+    void aWipedDiskWaitsForTheOnlyHolder() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             bringBackAWipedDisk(group);
             group.assertStalls();
             group.start("a");
+            group.recoverFromTheseDisks(group.peers());
             assertThat(group.get("job")).isEqualTo("new");
         }
     }

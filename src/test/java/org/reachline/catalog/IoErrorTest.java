@@ -95,7 +95,7 @@ class IoErrorTest {
     /** Bytes whose sync failed stay in the cache of their file, and no later sync of that file writes them. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void aStartTrustsNoFileOfTheLogThatItHasNotWrittenItself(int members) throws IOException {
+    void aStartTrustsNoFileOfTheLogThatItHasNotWrittenItself(int members) throws Exception {
         try (TestGroup group = new TestGroup(root, members)) {
             group.put("job", "precious");
             group.awaitAllCaughtUp();
@@ -106,10 +106,7 @@ class IoErrorTest {
             group.awaitAllCaughtUp();
             group.stop(group.names);
             Files.write(oldBlocks, new byte[(int) Files.size(oldBlocks)]);
-            for (String name : group.except("a")) {
-                group.wipe(name);
-            }
-            group.start(group.names);
+            group.startFromTheCopyOf("a");
             assertThat(group.get("job")).isEqualTo("precious");
             assertThat(group.get("later")).isEqualTo("written");
         }

@@ -6,14 +6,15 @@ import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
 
@@ -38,7 +40,7 @@ class MergedCatalogsTest {
             group.add("b");
             group.put("first", "kept");
             group.stop(List.of("a", "b"));
-            group.restore("a");
+            group.restoreAsImage("a");
             group.start("a");
             group.put("second", "kept");
             group.start("b");
@@ -49,6 +51,7 @@ class MergedCatalogsTest {
     @Test
     void theLaterDiskOfTheOnlyMemberIsMergedOnAnyNode() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("early", "kept");
             group.stop("a");
             group.backUp("a");
             group.start("a");
@@ -57,6 +60,7 @@ class MergedCatalogsTest {
             Files.move(group.folder("a"), group.folder("worker"));
             group.restore("a");
             group.start("a");
+            group.recoverFromTheseDisks(group.peers());
             group.put("second", "kept");
             group.start("worker");
             assertOneCatalog(group, "a");
@@ -106,12 +110,9 @@ class MergedCatalogsTest {
             recoverOn(group, "y", "second");
             group.start("x");
             awaitTrue(() -> group.leads().size() == 2);
-            try {
-                group.admin().recover(List.of(peer("x"), peer("y")), false);
-            } catch (IOException refusal) {
-                assertThat(refusal).hasMessageContaining("needs no recovery");
-            }
-            assertOneCatalog(group, "y");
+            group.admin().recover(List.of(peer("x"), peer("y")), false);
+
+            assertOneCatalog(group, "x", "y");
         }
     }
 
@@ -149,14 +150,14 @@ class MergedCatalogsTest {
             group.put("first", "kept");
             group.stop(List.of("a", "new"));
             disks.mend();
-            group.restore("a");
+            group.restoreAsImage("a");
             group.start("a");
             group.put("second", "kept");
             if (recoveredAgain) {
                 group.replace("a", "other");
             }
             group.start("new");
-            assertOneCatalog(group, recoveredAgain ? "other" : "new");
+            assertOneCatalog(group, "new");
             assertThat(group.get("early")).isEqualTo("kept");
         }
     }
@@ -172,8 +173,7 @@ class MergedCatalogsTest {
             group.stop(group.names);
             group.start("a");
             Roster list = await(() -> group.standing("a")).roster();
-            new CatalogRequest.Look(list.recoveredOn(
-                            new Group(List.of(peer("a"), peer("dead"))), 1, System.currentTimeMillis()))
+            new CatalogRequest.Look(list.recoveredOn(new Group(List.of(peer("a"), peer("dead"))), 1, List.of()))
                     .call(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(1));
             group.assertStalls();
             group.admin().recover(List.of(), false);
@@ -215,21 +215,85 @@ class MergedCatalogsTest {
         }
     }
 
-    /** The later recovery is run under a clock that is behind, and cannot know of the earlier one. */
-    @Test
-    void aWrongClockDecidesOnlyWhoseMembersStay() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void twoRecoveredCatalogsStayApartUntilAConnectionFileNamesTheOneThatGoesOn(String chosen) throws Exception {
         try (TestGroup group = new TestGroup(root, 2)) {
+            group.put("early", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
-            recoverOn(group, "a", "first");
-            group.stop("a");
-            group.start("b");
-            Roster list = await(() -> group.standing("b")).roster();
-            new CatalogRequest.Look(list.recoveredOn(new Group(List.of(peer("b"))), 1, 0))
-                    .call(group.network.join("behind"), peer("b"), Duration.ofMinutes(1));
+            Map<String, String> ids = new HashMap<>();
+            for (String name : group.names) {
+                group.start(name);
+                ids.put(name, group.admin().recover(List.of(), false).catalogId());
+                group.put(name.equals("a") ? "first" : "second", "kept");
+                group.put("both", name);
+                group.stop(name);
+            }
+
+            group.start(group.names);
+            awaitTrue(() -> group.leads().size() == 2);
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+            assertThat(await(group.member("a")::lead).get("second")).isEmpty();
+            assertThat(await(group.member("b")::lead).get("first")).isEmpty();
+
+            String other = group.except(chosen).getFirst();
+            group.stop(other);
+            group.start(other, new Listing("certificate", List.of(peer(chosen)), ids.get(chosen)));
+            assertOneCatalog(group, chosen);
+            assertThat(group.get("both")).isEqualTo(chosen);
+        }
+    }
+
+    @Test
+    void formerMembersWithTheRewrittenFileServeNothingWhileTheRecoveredCatalogIsDown() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("first", "kept");
+            group.stop(group.names);
+            group.start("heir");
+            String id = group.admin().recover(List.of(peer("heir")), true).catalogId();
             group.put("second", "kept");
+            group.stop("heir");
+
+            for (String name : group.names) {
+                group.start(name, new Listing("certificate", group.peers(), id));
+            }
+            group.assertStalls();
+
+            group.start("heir");
+            assertOneCatalog(group, "heir");
+        }
+    }
+
+    /** The replaced catalog has been founded more often, and so has the higher serial. */
+    @Test
+    void aReplacedCatalogsCopyIsNeverTheSourceOfAFounding() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("early", "kept");
+            group.stop("a");
+            group.backUp("a");
+            for (int start = 0; start < 4; start++) {
+                group.start("a");
+                group.put("first", "kept");
+                group.put("both", "replaced");
+                group.stop("a");
+            }
+            Path later = Files.move(group.folder("a").resolve("1"), root.resolve("later"));
+            group.restore("a");
             group.start("a");
+            group.recoverFromTheseDisks(group.peers());
+            group.put("second", "kept");
+            group.put("both", "recovered");
+            group.stop("a");
+
+            Files.move(
+                    later,
+                    Files.createDirectories(CopyFiles.aside(group, "a").resolve("5"))
+                            .resolve("1"));
+            group.start("a");
+
             assertOneCatalog(group, "a");
+            assertThat(group.get("both")).isEqualTo("recovered");
         }
     }
 

@@ -106,10 +106,12 @@ class NotedWritesTest {
         notebook.load();
         RunNote first = notebook.last().orElseThrow();
         notebook.erase();
+        group.restoreAsImage("a");
         group.start("a");
         group.put("job", "after going back");
         group.stop("a");
         Files.delete(new CatalogFolder(group.folder("a")).marks().register());
+        Files.delete(CopyFiles.named(group, "a", "birthmark-"));
         GroupId later = new GroupId(System.currentTimeMillis(), 1);
         RunNote.Write write = new RunNote.Write(
                 later, first.committed().position(), first.committed().latestMillis());
@@ -132,12 +134,13 @@ class NotedWritesTest {
     }
 
     @Test
-    void aRestoreIntoAnEmptiedDataFolderNeedsNoFurtherWord() throws IOException {
+    void aRestoreIntoAnEmptiedDataFolderServesAfterOneRecovery() throws Exception {
         Birthmarks marks = new CatalogFolder(group.folder("a")).marks();
         Files.delete(marks.register());
         marks.ruleOutUpgrade();
 
         group.start("a");
+        group.recoverFromTheseDisks(group.peers());
 
         assertThat(group.get("job")).isEqualTo("early");
     }

@@ -79,7 +79,8 @@ class OlderDiskWatchTest {
         SoleRun run = new SoleRun(
                 new Reach(new GroupId(1, 1), new Position(1, 5), 1),
                 new Reach(new GroupId(serial, 1), new Position(serial, 5), serial));
-        return new MemberStanding(file.members().getFirst(), 1, file, roster, true, true, roster, 1, false, null, run);
+        return new MemberStanding(
+                file.members().getFirst(), 1, file, roster, true, true, roster, 1, false, false, null, run);
     }
 
     private static void awaitWitness(TestGroup group) throws IOException, InterruptedException {

@@ -200,18 +200,11 @@ class OlderMembersTest {
 
             group.start("a", hasNewFile ? members : group.peers());
             group.start(List.of("b", "c"));
-            if (hasNewFile) {
-                group.assertStalls();
-            } else {
-                group.put("second", "merged");
-            }
+            group.assertStalls();
 
             group.start(List.of("d", "e"));
             awaitTrue(() -> !group.member("b").isMember() && !group.member("c").isMember());
             assertThat(group.get("only-new")).isEqualTo("kept");
-            if (!hasNewFile) {
-                awaitTrue(() -> group.get("second").equals("merged"));
-            }
         }
     }
 
@@ -252,7 +245,7 @@ class OlderMembersTest {
         } while (group.awaitRun(name).last().index() > LONG_LOG_WRITES - 6);
     }
 
-    /** Leaves all stopped, and the first members a minority with disks from before the others joined. */
+    /** Leaves all stopped, and the first members a minority with images of their disks from before the others joined. */
     private static List<Peer> growAndBringBackTheOlderDisks(TestGroup group) throws IOException, InterruptedException {
         group.put("job", "old");
         group.stop(group.names);
@@ -270,7 +263,7 @@ class OlderMembersTest {
         TestGroup.awaitClock(group.awaitRun("a").term());
         group.stop(group.runningNames());
         for (String name : group.names) {
-            group.restore(name);
+            group.restoreAsImage(name);
         }
         return members;
     }

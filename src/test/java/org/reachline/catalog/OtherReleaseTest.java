@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.NettyTransport;
@@ -43,7 +43,8 @@ class OtherReleaseTest {
             Thread.ofPlatform().daemon().start(() -> refuse(server, greeting));
             Peer member = new Peer("a", server.getInetAddress().getHostAddress(), server.getLocalPort(), "machine");
 
-            assertThatThrownBy(() -> new CatalogAdmin(transport, List.of(member)).recover(List.of(), false))
+            assertThatThrownBy(() ->
+                            new CatalogAdmin(transport, TestGroup.listing(List.of(member))).recover(List.of(), false))
                     .hasMessageContainingAll("[a]", "another release")
                     .hasMessageNotContaining("--start-empty");
         }
@@ -134,7 +135,7 @@ class OtherReleaseTest {
         CopyFiles.plant(
                 group,
                 node,
-                Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
+                CopyFiles.recoveredByEarlierRelease(members, Instant.now()),
                 Map.of(
                         "catalog/former-members",
                         Cbor.write(Map.of("version", 1, "peers", former)),

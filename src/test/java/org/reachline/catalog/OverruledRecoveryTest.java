@@ -2,6 +2,7 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,26 +15,26 @@ import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
-/** A leader with a fast clock changes the members. A node that has missed this is recovered on, and then the others return. */
+/** A leader changes the members. A node that has missed this is recovered on, and then the others return. */
 class OverruledRecoveryTest {
     private static final Peer RETURNING = new Peer("a", "a", 1, "");
     private static final Peer SURVIVOR = new Peer("b", "b", 1, "");
     private static final GroupId GROUP = new GroupId(5, 7);
     private static final Roster FIRST = Roster.first(new Group(List.of(RETURNING, SURVIVOR)));
-    private static final Roster CHANGED = FIRST.changedTo(new Group(List.of(RETURNING)), GROUP, 3_600_010);
-    private static final Roster RECOVERED = FIRST.recoveredOn(new Group(List.of(SURVIVOR)), GROUP.serial(), 20);
+    private static final Roster CHANGED = FIRST.changedTo(new Group(List.of(RETURNING)), GROUP, new Position(9, 90));
+    private static final Roster RECOVERED = FIRST.recoveredOn(new Group(List.of(SURVIVOR)), GROUP.serial(), List.of());
 
     @Test
-    void aFoundingThatPassesOverARecoveryOrALaterGroupLeavesAGap() {
+    void aFoundingThatPassesOverAnEarlierReleasesRecoveryOrALaterGroupLeavesAGap() {
         assertThat(leavesGapBeside(holding(new GroupId(21, 9), FIRST))).isTrue();
-        assertThat(leavesGapBeside(holding(new GroupId(4, 9), RECOVERED))).isTrue();
+        assertThat(leavesGapBeside(holding(
+                        new GroupId(4, 9), CopyFiles.recoveredByEarlierRelease(RECOVERED.group(), Instant.EPOCH))))
+                .isTrue();
         assertThat(leavesGapBeside(holding(GROUP, FIRST))).isFalse();
     }
 
     @Test
-    @KnownIssue(because = "only clocks order two lists whose issuers never met", failsWith = "the recovery stands")
     void theRecoverysMembersStay() {
         assertThat(RECOVERED.isNewerThan(CHANGED)).as("the recovery stands").isTrue();
     }
@@ -44,8 +45,8 @@ class OverruledRecoveryTest {
                 source.copy(),
                 CHANGED,
                 Map.of(
-                        RETURNING, new CatalogRequest.Read.Reply(1, List.of(source)),
-                        SURVIVOR, new CatalogRequest.Read.Reply(0, List.of(survivors))));
+                        RETURNING, new CatalogRequest.Read.Reply(1, List.of(source), true),
+                        SURVIVOR, new CatalogRequest.Read.Reply(0, List.of(survivors), true)));
     }
 
     private static Holding holding(GroupId group, Roster list) {

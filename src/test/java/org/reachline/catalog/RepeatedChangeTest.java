@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -111,7 +112,10 @@ class RepeatedChangeTest {
             assertThat(again.earlier()).isTrue();
             assertThat(again.members()).isEqualTo(first.members());
             assertThat(again.unheard()).containsExactly(peer("b"), peer("c"));
-            assertThatThrownBy(() -> admin(group, first.members()).recover(spare, false))
+            assertThat(again.catalogId()).isEqualTo(first.catalogId());
+            Listing rewritten = new Listing("certificate", first.members(), first.catalogId());
+            assertThatThrownBy(() -> TestGroup.promptAdmin(group.network.join("operator"), rewritten)
+                            .recover(spare, false))
                     .hasMessageContaining("needs no recovery");
             assertThat(group.get("job")).isEqualTo("kept");
         }

@@ -7,11 +7,16 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.platform.transport.Peer;
 
 /** A restore cuts a history off. A disk of that history gives its contents to the one that follows, and never its log. */
@@ -40,6 +45,7 @@ class RestoredCatalogTest {
             group.restore("a");
             TestGroup.awaitClock(lostTerm);
             group.start(group.names);
+            group.recoverFromTheseDisks(group.peers());
             for (int i = 0; i < 30; i++) {
                 group.put("job-" + i, "new");
             }
@@ -92,6 +98,7 @@ class RestoredCatalogTest {
             for (Peer member : members) {
                 group.start(member.name(), members);
             }
+            group.recoverFromTheseDisks(members);
 
             assertThat(group.get("job")).isEqualTo("backed up");
         }
@@ -111,6 +118,7 @@ class RestoredCatalogTest {
             for (String name : nodes) {
                 group.start(name, members);
             }
+            group.recoverFromTheseDisks(members);
 
             assertThat(group.get("job")).isEqualTo("backed up");
         }
@@ -126,11 +134,11 @@ class RestoredCatalogTest {
             group.wipe("b");
             group.start("b", members);
             group.start("a", members);
-            group.leader();
-
+            group.admin(members).recover(List.of(), true);
+            assertThat(group.get("job")).isEqualTo("backed up");
             for (boolean startEmpty : List.of(false, true)) {
-                assertThatThrownBy(() -> group.admin(members).recover(List.of(), startEmpty))
-                        .hasMessageContaining("needs no recovery");
+                assertThat(group.admin(members).recover(List.of(), startEmpty).earlier())
+                        .isTrue();
             }
             assertThat(group.get("job")).isEqualTo("backed up");
         }
@@ -153,6 +161,74 @@ class RestoredCatalogTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, a, true", "2, a b, true", "3, a b, true", "3, a b, false", "3, a b c, true"})
+    void membersOfWhichMostAreCopiedOrEmptyDenyNothingAndGoOnOnceTheirOwnDisksAreBack(
+            int size, String bad, boolean copied) throws Exception {
+        List<String> names = List.of(bad.split(" "));
+        try (TestGroup group = new TestGroup(root, size)) {
+            group.put("job", "backed up");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : names) {
+                group.backUp(name);
+            }
+            group.start(group.names);
+            group.awaitAllCaughtUp();
+            group.stop(group.except(bad.split(" ")));
+            group.put("job", "later");
+            group.stop(names);
+            for (String name : names) {
+                Files.move(group.folder(name), group.folder(name + "-own"));
+                Files.move(new CatalogFolder(group.folder(name)).marks().register(), root.resolve(name + "-own-marks"));
+                new CatalogFolder(group.folder(name)).marks().ruleOutUpgrade();
+                if (copied) {
+                    group.restore(name);
+                }
+            }
+
+            group.start(group.names);
+            group.awaitRefusal(group.peers());
+
+            group.stop(names);
+            for (String name : names) {
+                group.wipe(name);
+                Files.move(group.folder(name + "-own"), group.folder(name));
+                Files.move(
+                        root.resolve(name + "-own-marks"),
+                        new CatalogFolder(group.folder(name)).marks().register(),
+                        StandardCopyOption.REPLACE_EXISTING);
+            }
+            group.start(names);
+            assertThat(group.get("job")).isEqualTo("later");
+            assertThat(HistoryGaps.of(TestGroup.await(group.member(group.leader())::lead)))
+                    .as("the gaps that end all tokens")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void aSecondRestoreOfTheSameBackupNeedsARecoveryOfItsOwn() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            backUp(group);
+            Set<String> ids = new HashSet<>();
+            for (int restore = 0; restore < 2; restore++) {
+                group.stop(group.runningNames());
+                group.restore("a");
+                group.start(List.of("worker", "a"));
+                ids.add(group.recoverFromTheseDisks(group.peers()).catalogId());
+                group.put("job", "later");
+                awaitTrue(() -> group.standing("worker")
+                        .filter(node -> node.stored()
+                                && node.roster() != null
+                                && node.roster().lineage().hasServed()
+                                && ids.contains(node.roster().lineage().id()))
+                        .isPresent());
+            }
+            assertThat(ids).hasSize(2);
+        }
+    }
+
     private static void copyOver(Path source, Path target) throws Exception {
         assertThat(new ProcessBuilder("cp", "-a", source + "/.", target.toString())
                         .start()
@@ -170,7 +246,7 @@ class RestoredCatalogTest {
         group.awaitAllCaughtUp();
     }
 
-    private static void goOnFromTheCopyOf(TestGroup group, String name) throws IOException {
+    private static void goOnFromTheCopyOf(TestGroup group, String name) throws Exception {
         group.stop(group.runningNames());
         List<String> nodes = List.of("a", "b", "c", "d");
         for (String other : nodes) {
@@ -179,5 +255,6 @@ class RestoredCatalogTest {
             }
         }
         group.start(nodes);
+        group.recoverFromTheseDisks(group.peers());
     }
 }

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Notebook;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.RunNote;
 import org.reachline.platform.store.Folders;
-import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;
 
@@ -113,14 +113,16 @@ class ResumptionTest {
             group.network.isolate("b");
             group.stop("a");
             // Either the file or the recovery's wait must be enough.
-            CatalogAdmin admin =
-                    hasRewrittenFile ? group.admin() : new CatalogAdmin(group.network.join("operator"), group.peers());
-            List<Peer> rewritten = admin.recover(List.of(), false).members();
+            CatalogAdmin admin = hasRewrittenFile
+                    ? group.admin()
+                    : new CatalogAdmin(group.network.join("operator"), TestGroup.listing(group.peers()));
+            Recovery recovery = admin.recover(List.of(), false);
+            Listing rewritten = new Listing("certificate", recovery.members(), recovery.catalogId());
             group.put("token", "ended");
             group.stop("c");
             group.network.heal();
 
-            group.start("a", hasRewrittenFile ? rewritten : group.peers());
+            group.start("a", hasRewrittenFile ? rewritten : TestGroup.listing(group.peers()));
 
             group.assertStalls();
             assertThat(group.run("a")).isEmpty();

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.testing.MemoryNetwork.peer;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +15,7 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 
@@ -20,7 +23,7 @@ class SeatTest {
     private static final Group THREE = new Group(List.of(peer("a"), peer("b"), peer("c")));
     private static final Roster LIST = Roster.first(THREE).knownBy(Set.of("certificate"));
     private static final GroupId GROUP = new GroupId(5, 7);
-    private static final long NOW = 1_000_000;
+    private static final Position COMMITTED = new Position(3, 40);
 
     private final Seat seat = new Seat(TestGroup.listing(THREE.members()));
 
@@ -50,24 +53,50 @@ class SeatTest {
     }
 
     @Test
-    void onlyOtherMembersFromOutsideItsGroupCloseAMember() {
+    void otherMembersCloseAMemberOnlyIfTheyAreNewerAndFromOutsideItsGroup() {
         Guard guard = run();
-        Roster changed = LIST.changedTo(THREE.without("c"), GROUP, NOW);
+        Roster changed = LIST.changedTo(THREE.without("c"), GROUP, COMMITTED);
         seat.learn(changed);
-        seat.learn(changed.recoveredOn(changed.group(), 1, NOW + 1));
-        seat.learn(LIST.recoveredOn(THREE, 1, NOW - 1));
+        seat.learn(LIST.changedTo(THREE.without("b"), new GroupId(4, 9), new Position(9, 90)));
         assertThat(guard.isClosed()).isFalse();
 
-        seat.learn(LIST.recoveredOn(THREE, 1, NOW + 2));
+        seat.learn(LIST.changedTo(THREE, new GroupId(6, 9), Position.NONE));
+
         assertThat(guard.isClosed()).isTrue();
-        assertThatThrownBy(() -> seat.pledge(new CatalogRequest.Close(9, changed)))
+        assertThatThrownBy(() -> seat.pledge(new CatalogRequest.Close(11, changed)))
                 .hasMessageContaining("newer list");
+    }
+
+    @Test
+    void aRecoveryClosesAMemberThoughItKeepsTheMembersAndMissedLaterChanges() {
+        Guard guard = run();
+        Roster changed = LIST.changedTo(THREE.without("c"), GROUP, COMMITTED);
+        seat.learn(changed);
+
+        seat.learn(LIST.recoveredOn(changed.group(), 1, List.of()));
+
+        assertThat(guard.isClosed()).isTrue();
+    }
+
+    @Test
+    void onlyTheConnectionFileMovesANodeToARival() {
+        Roster own = LIST.recoveredOn(THREE, 1, List.of());
+        Roster rival = LIST.recoveredOn(THREE, 1, List.of()).recoveredOn(THREE, 2, List.of());
+        Seat told = new Seat(
+                new Listing("certificate", THREE.members(), rival.lineage().id()));
+
+        for (Seat each : List.of(seat, told)) {
+            List.of(own, rival, own).forEach(each::learn);
+        }
+
+        assertThat(seat.roster()).contains(own);
+        assertThat(told.roster()).contains(rival);
     }
 
     @Test
     void aListThatMayBeAnotherClustersClosesNoGroupHoweverNewItIs() {
         Guard guard = run();
-        Roster unmarked = Roster.first(THREE).recoveredOn(THREE.without("c"), 1, NOW);
+        Roster unmarked = Roster.first(THREE).recoveredOn(THREE.without("c"), 1, List.of());
         seat.learn(unmarked);
         seat.learn(unmarked.knownBy(Set.of("another certificate")));
         assertThat(guard.isClosed()).isFalse();
@@ -75,9 +104,11 @@ class SeatTest {
     }
 
     @Test
-    void aListIsNewerThanTheOneThatItsIssuerKnewWhateverTheClockSays() {
-        Roster first = LIST.recoveredOn(THREE, 1, NOW);
-        assertThat(first.recoveredOn(THREE, 1, 0).isNewerThan(first)).isTrue();
+    void aListIsNewerThanTheOneThatItsIssuerKnewThoughThatHasADateOfAnEarlierRelease() {
+        Roster dated = CopyFiles.recoveredByEarlierRelease(THREE, Instant.now().plus(Duration.ofDays(1)));
+
+        assertThat(dated.changedTo(THREE.without("c"), GROUP, COMMITTED).isNewerThan(dated))
+                .isTrue();
     }
 
     private Guard run() {

@@ -105,7 +105,7 @@ class SecondCatalogTest {
     }
 
     @Test
-    void aRestoredOnlyMemberDoesNotLeadInATermAgain() throws IOException {
+    void aRestoredOnlyMemberDoesNotLeadInATermAgain() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             backUpAndWrite(group);
             long lostTerm = await(() -> group.member("a").lead()).term();
@@ -114,6 +114,7 @@ class SecondCatalogTest {
             TestGroup.awaitClock(lostTerm);
 
             group.start("a");
+            group.recoverFromTheseDisks(group.peers());
 
             assertThat(await(() -> group.member("a").lead()).term()).isGreaterThan(lostTerm);
         }

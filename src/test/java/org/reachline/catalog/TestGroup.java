@@ -147,7 +147,34 @@ final class TestGroup implements AutoCloseable {
 
     /** Its recoveries do not wait until the notes of silent members are too old. */
     static CatalogAdmin promptAdmin(Transport transport, List<Peer> known) {
-        return new CatalogAdmin(transport, known, Duration.ZERO);
+        return promptAdmin(transport, listing(known));
+    }
+
+    static CatalogAdmin promptAdmin(Transport transport, Listing file) {
+        return new CatalogAdmin(transport, file, Duration.ZERO);
+    }
+
+    /** Waits until the members refuse to start from their disks, and accepts these as the operator does after a restore. */
+    Recovery recoverFromTheseDisks(List<Peer> known) throws IOException, InterruptedException {
+        awaitRefusal(known);
+        return admin(known).recover(List.of(), false);
+    }
+
+    /** Wipes the other members, which are stopped, and starts all. So they serve just what one member's copy holds. */
+    void startFromTheCopyOf(String name) throws IOException, InterruptedException {
+        for (String other : except(name)) {
+            wipe(other);
+        }
+        start(names);
+        if (names.size() > 2) {
+            recoverFromTheseDisks(peers());
+        }
+    }
+
+    /** Waits until the members have found that their disks may lack writes. */
+    void awaitRefusal(List<Peer> known) {
+        awaitTrue(admin(known)::awaitsRecovery);
+        assertThat(leads()).as("the leads on disks that may lack writes").isEmpty();
     }
 
     /** Starts nodes, makes them members, and returns all members. */
@@ -225,6 +252,15 @@ final class TestGroup implements AutoCloseable {
     void restore(String name) throws IOException {
         wipe(name);
         copy(folder(name + "-backup"), folder(name));
+    }
+
+    /** Puts the backup back as the image of a whole disk, which no node can tell from its latest. */
+    void restoreAsImage(String name) throws IOException {
+        restore(name);
+        CatalogFolder files = new CatalogFolder(folder(name));
+        for (Copy copy : files.current()) {
+            files.marks().keepOnly(copy);
+        }
     }
 
     List<Path> files(String name) throws IOException {

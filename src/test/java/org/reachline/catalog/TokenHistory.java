@@ -117,6 +117,9 @@ final class TokenHistory implements AutoCloseable {
             }
         }
         start(MEMBERS);
+        if (step == Step.POWER_CUT_WITH_TWO_BAD_DISKS || step == Step.RESTORE) {
+            acceptTheLoss();
+        }
     }
 
     /** Puts all catalogs back to before a revocation: the old folders themselves return, and no copies of them. A snapshot has their registers too. */
@@ -131,6 +134,10 @@ final class TokenHistory implements AutoCloseable {
                 Path register = new CatalogFolder(root.resolve(name)).marks().register();
                 registers.put(register, Files.readAllBytes(register));
             }
+            // The members go on from what they take for their own disks.
+            new CatalogFolder(root.resolve(name))
+                    .marks()
+                    .keepOnly(new Copy(root.resolve(name).resolve("1")));
         }
         start(MEMBERS);
         revoke("ada");

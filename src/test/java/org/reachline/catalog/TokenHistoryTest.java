@@ -39,6 +39,7 @@ class TokenHistoryTest {
     void noRevokedTokenReturnsWithTheOriginalFoldersOfAllMembers(@TempDir Path root) throws Exception {
         try (TokenHistory history = new TokenHistory(root, 1, false)) {
             history.rollBackAll(false);
+            history.acceptTheLoss();
 
             assertThat(history.admitted()).isEmpty();
         }

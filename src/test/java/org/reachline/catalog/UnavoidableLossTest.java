@@ -38,7 +38,7 @@ class UnavoidableLossTest {
             group.start("a");
             group.put("job", "acknowledged");
             group.stop("a");
-            group.restore("a");
+            group.restoreAsImage("a");
 
             group.start("a");
 
@@ -66,7 +66,7 @@ class UnavoidableLossTest {
                 group.stop(group.runningNames());
             }
             assertThat(log.capturedString()).doesNotContain("older disk");
-            group.restore("a");
+            group.restoreAsImage("a");
 
             group.start(List.of("a", "worker"));
 
@@ -82,7 +82,7 @@ class UnavoidableLossTest {
             group.leader();
             Roster newer = await(() -> group.standing("a"))
                     .roster()
-                    .recoveredOn(new Group(List.of(peer("gone"))), 1, System.currentTimeMillis());
+                    .recoveredOn(new Group(List.of(peer("gone"))), 1, List.of());
 
             new CatalogRequest.Look(newer).call(group.network.join("returning"), peer("a"), Duration.ofMinutes(1));
 
@@ -101,7 +101,7 @@ class UnavoidableLossTest {
             group.start("a");
             group.replace("a", "b");
             group.stop(group.runningNames());
-            group.restore("a");
+            group.restoreAsImage("a");
 
             group.start("a");
 
@@ -150,7 +150,7 @@ class UnavoidableLossTest {
             group.start("a");
             List<Peer> members = group.replace("a", "b");
             group.stop(group.runningNames());
-            group.restore("a");
+            group.restoreAsImage("a");
             group.start("a");
             group.put("job", "acknowledged");
             group.stop("a");

@@ -8,6 +8,7 @@ import static org.reachline.testing.MemoryNetwork.peer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -18,9 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
-import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -34,12 +33,15 @@ class UnknownPastTest {
 
     @ParameterizedTest
     @CsvSource({"DAMAGE, b", "EARLIER_RELEASE, b", "EARLIER_RELEASE, a"})
-    void newCredentialsDoNotSetItAgainstTheOthers(Cause cause, String ahead) throws IOException {
+    void newCredentialsCostNoWriteBesideIt(Cause cause, String ahead) throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             stopWithOneBehind(group, ahead.equals("a") ? "b" : "a");
             loseTheRoster(group, "a", cause);
 
             startWithNewCredentials(group, group.names);
+            if (cause == Cause.EARLIER_RELEASE) {
+                emptyDisputedFolders(group, List.of("a"), renewed(group));
+            }
 
             assertThat(group.get("job")).isEqualTo("kept");
             group.awaitAllCaughtUp();
@@ -65,11 +67,19 @@ class UnknownPastTest {
             startWithNewCredentials(group, List.of("a", "b"));
             await(() -> group.standing("a"));
             await(() -> group.standing("b"));
+            boolean isDisputed = cause == Cause.EARLIER_RELEASE && unlabelled.equals("a");
+            if (isDisputed) {
+                emptyDisputedFolders(group, List.of("a"), renewed(group));
+            }
 
             Recovery recovery = group.admin().recover(List.of(), false);
 
-            assertThat(recovery.sources()).contains(peer(ahead));
+            assertThat(recovery.sources()).contains(peer(isDisputed ? "b" : ahead));
             assertThat(recovery.members()).containsExactly(peer("a"), peer("b"));
+            if (isDisputed) {
+                group.start("further-a", renewed(group));
+                awaitTrue(() -> !group.get("late").equals("absent"));
+            }
             assertThat(group.get(key)).isEqualTo("kept");
         }
     }
@@ -137,6 +147,7 @@ class UnknownPastTest {
             loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
 
             startWithNewCredentials(group, group.names);
+            emptyDisputedFolders(group, List.of("a"), renewed(group));
 
             assertThat(group.get("job")).isEqualTo("kept");
             group.awaitAllCaughtUp();
@@ -217,6 +228,7 @@ class UnknownPastTest {
             startWithNewCredentials(group, List.of("b"));
             startWithNewCredentials(group, old);
             group.runningNames().forEach(name -> await(() -> group.standing(name)));
+            emptyDisputedFolders(group, old, renewed(group));
             CatalogAdmin admin = group.admin(group.peers().stream()
                     .map(node -> new Peer(node.name(), node.host(), node.port(), "another machine"))
                     .toList());
@@ -236,6 +248,7 @@ class UnknownPastTest {
             group.start("b");
             ForeignCopyTest.startOnAForeignCopy(group, "c");
             group.runningNames().forEach(name -> await(() -> group.standing(name)));
+            emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
 
             group.admin().recover(List.of(), false);
             assertThat(group.get("job")).isEqualTo("kept");
@@ -272,6 +285,7 @@ class UnknownPastTest {
             group.start(List.of("a", "b"));
             group.runningNames().forEach(name -> await(() -> group.standing(name)));
             group.start("c");
+            emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
             assertThat(group.get("job/own")).isEqualTo("kept");
@@ -286,6 +300,7 @@ class UnknownPastTest {
             group.start("c");
             group.assertStalls();
             group.start(List.of("a", "b"));
+            emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
             assertThat(group.get("job/own")).isEqualTo("kept");
@@ -293,15 +308,13 @@ class UnknownPastTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "those releases stored only addresses, and one copy cannot outvote another",
-            failsWith = "the other cluster's job")
     void norIsItTakenBesideOnlyOneOwnCopy() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             plantAnEarlyForeignFolder(group, "a b c");
             group.wipe("b");
 
             group.start(group.names);
+            emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
 
             assertThat(group.get("job/foreign")).as("the other cluster's job").isEqualTo("absent");
         }
@@ -353,7 +366,7 @@ class UnknownPastTest {
         CopyFiles.plant(
                 group,
                 "c",
-                Roster.first(members).recoveredOn(members, 1, System.currentTimeMillis()),
+                CopyFiles.recoveredByEarlierRelease(members, Instant.now()),
                 Map.of("job/foreign", new byte[1]));
         for (String name : group.names) {
             loseTheRoster(group, name, Cause.EARLIER_RELEASE);
@@ -367,6 +380,7 @@ class UnknownPastTest {
         group.wipe("c");
         group.start(List.of("a", "b"));
         ForeignCopyTest.startOnAForeignCopy(group, "c");
+        emptyDisputedFolders(group, List.of("c"), TestGroup.listing(group.peers()));
     }
 
     private static void stopWithOneBehind(TestGroup group, String behind) {
@@ -391,7 +405,22 @@ class UnknownPastTest {
 
     private static void startWithNewCredentials(TestGroup group, List<String> names) throws IOException {
         for (String name : names) {
-            group.start(name, new Listing("renewed certificate", group.peers()));
+            group.start(name, renewed(group));
+        }
+    }
+
+    private static Listing renewed(TestGroup group) {
+        return new Listing("renewed certificate", group.peers());
+    }
+
+    /** Checks that nothing serves beside these nodes' folders. Each is then moved to a further node, which is not started. */
+    private static void emptyDisputedFolders(TestGroup group, List<String> names, Listing file) throws IOException {
+        group.assertStalls();
+        group.stop(names);
+        for (String name : names) {
+            Files.move(group.folder(name), group.folder("further-" + name));
+            group.start(name, file);
+            await(() -> group.standing(name));
         }
     }
 }

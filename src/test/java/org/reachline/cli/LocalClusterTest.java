@@ -196,11 +196,30 @@ class LocalClusterTest {
         stop();
         Folders.deleteIfExists(first);
         Folders.deleteIfExists(folder.resolve("cluster/node-2"));
-        Files.move(folder.resolve("backup"), first);
+        Files.move(
+                folder.resolve("backup/catalog"), Files.createDirectory(first).resolve("catalog"));
 
         CommandRun.clusterUpAfterReboot(folder, 2, firstPort).expect(0);
 
         assertThat(folder.resolve("cluster/node-2/catalog/1/group")).exists();
+    }
+
+    @Test
+    void aCopiedDataFolderServesOnlyAfterARecoveryWhichGivesTheConnectionFileAnId() throws Exception {
+        up(1).expect(0);
+        String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
+        stop();
+        Files.move(folder.resolve("cluster/node-1"), folder.resolve("original"));
+        CommandRun.launch(folder, "cp", "-a", "original", "cluster/node-1").expect(0);
+
+        assertThat(up(1).expect(3).err()).contains("may lack its last jobs", "catalog recover");
+        reachline("catalog", "recover", "--cluster", folder.resolve("cluster/cluster.json"))
+                .expect(0);
+        up(1).expect(0);
+
+        assertThat(ClusterFile.read(folder.resolve("cluster/cluster.json")).catalogId())
+                .isNotEmpty();
+        assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
     }
 
     @Test
@@ -217,7 +236,8 @@ class LocalClusterTest {
         stop();
         Folders.deleteIfExists(first);
         Folders.deleteIfExists(folder.resolve("cluster/node-2"));
-        Files.move(folder.resolve("backup"), first);
+        Files.move(
+                folder.resolve("backup/catalog"), Files.createDirectory(first).resolve("catalog"));
         Path file = folder.resolve("cluster/cluster.json");
         ClusterFile.read(file).withCatalog(members().subList(1, 2)).write(file);
 

@@ -117,7 +117,10 @@ class TokensTest {
 
         Path catalog = folder.resolve("cluster/node-1/catalog");
         Path later = Files.move(catalog, folder.resolve("later"));
-        Files.move(folder.resolve("backup"), catalog);
+        Folders.deleteIfExists(catalog.getParent());
+        Files.move(
+                folder.resolve("backup"),
+                Files.createDirectory(catalog.getParent()).resolve("catalog"));
         CommandRun.clusterUpAfterReboot(folder, 1, port).expect(0);
         assertThat(run("status", ADA).expect(3).err()).contains("restore");
         run("token", "create", "ada", "-o", "./again.json", OPERATOR).expect(0);
@@ -152,7 +155,8 @@ class TokensTest {
 
         Folders.deleteIfExists(data);
         Files.move(folder.resolve("backup"), data);
-        CommandRun.clusterUpAfterReboot(folder, 1, port).expect(0);
+        CommandRun.clusterUpAfterReboot(folder, 1, port).expect(3);
+        run("catalog", "recover", OPERATOR).expect(0);
 
         assertThat(listJobs(ada)).as("the reply to the revoked token").isEqualTo(401);
     }

@@ -40,6 +40,20 @@ class ClusterFileTest {
     }
 
     @Test
+    void onlyTheFileOfARecoveredCatalogHasAnIdAndItsTokensFilesKeepThat(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("cluster.json");
+        CLUSTER.write(file);
+        assertThat(file).content().as("what earlier releases can read").doesNotContain("catalog_id");
+
+        CLUSTER.withCatalogId("recovered")
+                .withCatalog(CLUSTER.catalog())
+                .forClient(Token.generate("ada", CLUSTER.credentials()).text())
+                .write(file);
+
+        assertThat(ClusterFile.read(file).listing().catalogId()).isEqualTo("recovered");
+    }
+
+    @Test
     void aDamagedFileIsNamedWithoutQuotingTheSecret(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("cluster.json");
         CLUSTER.write(file);

@@ -26,7 +26,7 @@ import org.reachline.platform.store.Folders;
  * were set aside, each on a shelf with a rising number. A crash at any point loses no copy. For one thread at a time.
  */
 public record CatalogFolder(Path folder) {
-    private static final int ROSTER_VERSION = 1;
+    private static final int ROSTER_VERSION = 2;
     private static final int WITNESSED_VERSION = 1;
     private static final String WITNESSED = "witness";
     private static final String RETIRED = "merged-";

@@ -21,10 +21,9 @@ import org.reachline.platform.store.Folders;
 /** The folder of a member's copy of one group's catalog. The copy exists once its label does, and stays if that is lost. */
 public record Copy(Path folder) {
     /**
-     * {@link EarlierLabels} reads the first two. Version 3 has the same body, but its release would replace a copy by one without
-     * {@link Birthmarks} before it met a record that it cannot read.
+     * {@link EarlierLabels} reads the first two. Versions 3 and 4 lack the {@link org.reachline.catalog.protocol.Lineage}.
      */
-    private static final int LABEL_VERSION = 4;
+    private static final int LABEL_VERSION = 5;
 
     static final String SPARE = "spare-snapshot";
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.reachline.catalog.protocol.Edition;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
@@ -19,7 +20,7 @@ import org.reachline.platform.transport.Peer;
  */
 final class EarlierLabels {
     private static final int TERM_BITS = 33;
-    private static final int INDEX_BITS = 30;
+
     private static final long FIRST_SECOND =
             Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
     private static final long TERM_LEAP = 1000;
@@ -54,15 +55,16 @@ final class EarlierLabels {
 
     private static CopyLabel convert(Dated old) {
         GroupId group = groupOf(old.group().generation());
-        long since = (old.since().term() << INDEX_BITS) + Math.clamp(old.since().index(), 0, (1 << INDEX_BITS) - 1);
+
         return new CopyLabel(
                 group,
                 new Roster(
-                        new Edition(group.serial(), since),
+                        Edition.at(group, old.since()),
                         new Group(old.group().members()),
                         0,
                         0,
                         old.seen(),
-                        old.presumed() ? Set.of() : old.certificates()));
+                        old.presumed() ? Set.of() : old.certificates(),
+                        Lineage.FIRST));
     }
 }

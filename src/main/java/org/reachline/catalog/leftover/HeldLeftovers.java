@@ -43,6 +43,7 @@ final class HeldLeftovers {
         present.forEach(copy -> held.computeIfAbsent(copy, _ -> waiting(copy, copies.isSurelyOwn(copy))));
         return new LeftoverCall.Offer(
                 self,
+                copies.lineage().id(),
                 Stream.concat(
                                 held.values().stream(),
                                 copies.retired().entrySet().stream()

@@ -18,9 +18,11 @@ sealed interface LeftoverCall<R> extends NodeCall<R> {
 
     /** All leftovers of one node. It is sent unasked too, and then gets no reply worth reading.
      *
+     * @param catalogId that of the catalog which its holder is in. No rival of that may take them.
      * @param more whether it is {@linkplain LeftoverCopies#isAboutToGrow about to have another}
      */
-    record Offer(Peer holder, List<Leftover> leftovers, boolean more) implements LeftoverCall<Boolean> {}
+    record Offer(Peer holder, String catalogId, List<Leftover> leftovers, boolean more)
+            implements LeftoverCall<Boolean> {}
 
     record AskForOffer() implements LeftoverCall<Offer> {}
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.platform.transport.Peer;
 
 /** The copies on this node's disk that no Raft group uses, and never will. Thread-safe. */
@@ -34,4 +35,7 @@ public interface LeftoverCopies {
 
     /** Returns the members, and all addresses at which there have been members. */
     Set<Peer> nodes();
+
+    /** Returns that of the catalog which this node is in. Is quick. */
+    Lineage lineage();
 }

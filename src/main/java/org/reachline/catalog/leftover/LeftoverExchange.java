@@ -49,7 +49,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
     private final BooleanSupplier followsLeader;
     private final HeldLeftovers held;
     private final LeftoverReader reader;
-    private final LeftoverOffers offers = new LeftoverOffers();
+    private final LeftoverOffers offers;
     private final ExecutorService calls = ThreadPools.refusing("leftover-calls-", 1, MOST_WAITING_CALLS);
     private final ExecutorService reads = ThreadPools.refusing("leftover-reads-", 1, MOST_WAITING_CALLS);
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -59,6 +59,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
         this.transport = transport;
         this.copies = copies;
         this.followsLeader = followsLeader;
+        offers = new LeftoverOffers(id -> copies.lineage().covers(id));
         held = new HeldLeftovers(transport.self(), copies);
         reader = new LeftoverReader(held, copies);
     }
@@ -77,7 +78,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
 
     /** Asks nodes for their leftovers, and returns those of the nodes that answer in time. Blocks. */
     public static List<Leftover> ask(Transport transport, Collection<Peer> nodes) {
-        LeftoverOffers answers = new LeftoverOffers();
+        LeftoverOffers answers = new LeftoverOffers(_ -> true);
         answers.gather(transport, nodes, _ -> MEMBER_PATIENCE);
         return answers.leftovers();
     }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -19,8 +20,17 @@ final class LeftoverOffers {
     private final Cache<Peer, LeftoverCall.Offer> offers =
             CacheBuilder.newBuilder().expireAfterWrite(PERIOD.multipliedBy(5)).build();
 
+    private final Predicate<String> isWanted;
+
+    /** Ignores the offers from catalogs whose ids are not wanted. */
+    LeftoverOffers(Predicate<String> isWanted) {
+        this.isWanted = isWanted;
+    }
+
     void note(LeftoverCall.Offer offer) {
-        offers.put(offer.holder(), offer);
+        if (isWanted.test(offer.catalogId())) {
+            offers.put(offer.holder(), offer);
+        }
     }
 
     /** Asks nodes for their offers, and waits until each has answered or failed. */

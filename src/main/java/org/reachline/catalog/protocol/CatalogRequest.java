@@ -25,8 +25,13 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
 
     /** Asks which copies a node has of a list's catalog. This is the second round of a founding, once all members are closed. */
     record Read(@Nullable Roster roster) implements CatalogRequest<Read.Reply> {
-        /** Tells the node's {@linkplain MemberStanding#pledge pledge} as it was after the reading. */
-        public record Reply(long pledge, List<Holding> copies) {}
+        /**
+         * What the node holds.
+         *
+         * @param pledge its {@linkplain MemberStanding#pledge pledge} as it was after the reading
+         * @param isOriginal whether its disk is the one on which it last acknowledged writes, as far as it can tell
+         */
+        public record Reply(long pledge, List<Holding> copies, boolean isOriginal) {}
     }
 
     /** The last round of a founding: if still pledged, seed the group from a copy, and run from this term on. */

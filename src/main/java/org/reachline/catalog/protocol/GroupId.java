@@ -5,8 +5,7 @@ import java.util.UUID;
 /**
  * Names one Raft group. A group is founded once and never resumed from disks alone, so its history cannot fork.
  *
- * @param serial is the founder's clock in milliseconds, or one more than any that the founder has seen. It serves only to
- *     prefer a copy of a later group.
+ * @param serial is one more than any that the founder has seen. It orders the groups of one {@link Lineage}.
  * @param random tells this group from all others. It is 0 for a copy that no founding has made.
  */
 public record GroupId(long serial, long random) {

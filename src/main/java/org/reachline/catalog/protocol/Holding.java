@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Holding(CopySummary copy, @Nullable Roster madeUnder, boolean vouched) {
     /**
-     * Leaves out the copies that others show to be a poor start. Those are merged afterwards, if they are this catalog's.
+     * Leaves out the copies that others show to be a poor start. Those are imported afterwards, if they are this cluster's.
      *
      * @param roster the list for the new group
      */
@@ -24,11 +25,38 @@ public record Holding(CopySummary copy, @Nullable Roster madeUnder, boolean vouc
                 .mapToInt(Holding::certainty)
                 .max()
                 .orElse(0);
-        List<Holding> own = groupsWith(all, each -> each.certainty() >= surest);
+        List<Holding> own = ofNearestCatalog(groupsWith(all, each -> each.certainty() >= surest), roster);
         // An old disk that has served by itself has the later group, but not the writes of the present members.
         return own.stream().anyMatch(each -> each.hasServedUnder(roster))
                 ? groupsWith(own, each -> each.hasMembersOf(roster))
                 : own;
+    }
+
+    /** Keeps the copies of the list's own catalog. Its predecessors' count only as far back as it takes to find one that has served. */
+    private static List<Holding> ofNearestCatalog(List<Holding> all, Roster roster) {
+        List<String> ids = roster.lineage().ids();
+        int nearest = all.stream()
+                .filter(each -> each.counts(roster) && each.hasBeenWrittenTo())
+                .flatMap(each -> Stream.ofNullable(each.madeUnder))
+                .map(Roster::lineage)
+                .filter(lineage -> !lineage.awaitsFirstStart() && ids.contains(lineage.id()))
+                .mapToInt(lineage -> ids.indexOf(lineage.id()))
+                .min()
+                .orElse(ids.size() - 1);
+        List<String> wanted = ids.subList(0, nearest + 1);
+        return groupsWith(
+                all,
+                each -> each.madeUnder == null
+                        || wanted.contains(each.madeUnder.lineage().id()));
+    }
+
+    /** Tells whether its label names another catalog than a list's. */
+    public boolean isOfOtherCatalogThan(Roster roster) {
+        return madeUnder != null && !madeUnder.hasIdOf(roster);
+    }
+
+    private boolean hasBeenWrittenTo() {
+        return copy.hasHadLeader() || copy.acknowledged().index() > Position.SEED_INDEX;
     }
 
     /** Keeps the wanted copies, and all others of their groups. */

@@ -8,8 +8,9 @@ import org.reachline.platform.transport.Peer;
  *
  * @param certificate the digest of the cluster's certificate
  * @param members may be older or newer than the node's list
+ * @param catalogId the {@linkplain Lineage#id id} that the last recovery wrote into the file, or else empty
  */
-public record Listing(String certificate, List<Peer> members) {
+public record Listing(String certificate, List<Peer> members, String catalogId) {
     /** What speaks for a list being this cluster's, from the least. */
     public enum Trust {
         FOREIGN,
@@ -23,6 +24,16 @@ public record Listing(String certificate, List<Peer> members) {
         members = List.copyOf(members);
     }
 
+    /** Describes a file that no recovery has written. */
+    public Listing(String certificate, List<Peer> members) {
+        this(certificate, members, Lineage.FIRST.id());
+    }
+
+    /** Tells whether a list is of the catalog that the file names, or of one that replaces it. A node takes part in no other. */
+    public boolean allows(Roster list) {
+        return list.lineage().covers(catalogId);
+    }
+
     public Trust trustIn(Roster list) {
         if (list.certificates().contains(certificate)) {
             return Trust.PROVEN;
@@ -30,11 +41,14 @@ public record Listing(String certificate, List<Peer> members) {
         return list.group().meets(members) ? Trust.PRESUMED : Trust.FOREIGN;
     }
 
-    /** Returns the list to go on with. Of one catalog's two, that is the newer, with all that both remember. */
+    /** Returns the list to go on with. Of one catalog's two, that is the newer, with all that both remember. Only the file moves a node to a rival. */
     public Roster choose(Roster held, Roster heard) {
         int order = trustIn(heard).compareTo(trustIn(held));
         boolean agree = held.isAkinTo(heard) || held.showsNoPast() || heard.showsNoPast();
         if (held.sharesCertificateWith(heard) || (order == 0 && agree && trustIn(held) != Trust.FOREIGN)) {
+            if (held.lineage().isRivalOf(heard.lineage())) {
+                return allows(heard) && !allows(held) ? heard : held;
+            }
             return held.mergedWith(heard);
         }
         return order > 0 ? heard : held;

@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
                         .isPresent()));
         Roles roles = new Roles(self, catalog, leftovers, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
-        jobs = new RemoteJobService(transport, catalog::leader);
+        jobs = new RemoteJobService(transport, catalog::leader, catalog::isInCatalog);
         graphs = new StretchRelay(transport, jobs, engine.graphs());
         transport.converse(Topic.SCHEDULE, loop.start(roles));
     }
@@ -112,6 +112,11 @@ public final class Node implements AutoCloseable {
 
     public static boolean holdsCatalog(Path data) throws IOException {
         return CatalogMember.hasCopyIn(data.resolve(CATALOG_FOLDER));
+    }
+
+    /** Tells whether a catalog was put into an empty data folder, as a restore does, and no node has run there since. */
+    public static boolean holdsBackup(Path data) throws IOException {
+        return holdsCatalog(data) && !Folders.exists(data.resolve(LOCK_FILE));
     }
 
     /** Returns the default label of this machine. */

@@ -20,7 +20,7 @@ public final class Readiness {
      * Fails if the leader will never take it.
      */
     public static CompletableFuture<Boolean> of(Peer node, boolean asMember, Transport transport) {
-        return new RemoteJobService(transport, () -> Optional.of(node))
+        return new RemoteJobService(transport, () -> Optional.of(node), String::isEmpty)
                 .ready(asMember)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof RefusedException refusal
                         ? CompletableFuture.failedFuture(

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -50,28 +51,36 @@ final class RemoteJobService implements JobService {
 
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
+    private final Predicate<String> catalogIds;
     private final Semaphore largeResults;
     private final UnaryOperator<ClientRequest> asCaller;
 
-    RemoteJobService(Transport transport, Supplier<Optional<Peer>> leader) {
-        this(transport, leader, new Semaphore(LARGE_RESULTS, true), UnaryOperator.identity());
+    RemoteJobService(Transport transport, Supplier<Optional<Peer>> leader, Predicate<String> catalogIds) {
+        this(transport, leader, catalogIds, new Semaphore(LARGE_RESULTS, true), UnaryOperator.identity());
     }
 
     private RemoteJobService(
             Transport transport,
             Supplier<Optional<Peer>> leader,
+            Predicate<String> catalogIds,
             Semaphore largeResults,
             UnaryOperator<ClientRequest> asCaller) {
         this.transport = transport;
         this.leader = leader;
+        this.catalogIds = catalogIds;
         this.largeResults = largeResults;
         this.asCaller = asCaller;
     }
 
     @Override
+    public boolean isOfCatalog(String id) {
+        return catalogIds.test(id);
+    }
+
+    @Override
     public JobService withToken(String digest) {
         return new RemoteJobService(
-                transport, leader, largeResults, request -> new ClientRequest.WithToken(digest, request));
+                transport, leader, catalogIds, largeResults, request -> new ClientRequest.WithToken(digest, request));
     }
 
     @Override

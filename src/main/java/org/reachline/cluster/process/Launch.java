@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.catalog.CatalogAdmin;
+import org.reachline.catalog.Recovery;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Readiness;
 import org.reachline.platform.concurrent.AwakeClock;
@@ -27,6 +29,8 @@ final class Launch {
 
     /** How long it may take for one more node to be ready. */
     private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    private static final Duration BEFORE_ASKING_WHY = Duration.ofSeconds(2);
 
     /** A node that has just been killed can hold on to its port and its folder for a moment. */
     private static final int MOST_STARTS = 3;
@@ -47,26 +51,30 @@ final class Launch {
         this.layout = layout;
     }
 
-    /** Waits until all nodes have joined the leader. The file may list some that a restored catalog does not have. */
-    void startAll() throws IOException {
+    /** Waits until all nodes have joined the leader. The file may list some that a restored catalog does not have.
+     *
+     * @param isRestore whether the operator has put a backup into an empty folder, so that the catalog is recovered from that
+     */
+    void startAll(boolean isRestore) throws IOException, InterruptedException {
         for (Peer node : layout.peers()) {
             requireItsPort(node);
         }
         requireThisRelease();
-        run(layout.peers(), false);
+        run(layout.peers(), false, isRestore);
     }
 
     /** Waits until the listed members have caught up, and serve HTTP. */
-    void awaitMembers() throws IOException {
-        run(layout.peers().stream().filter(cluster::lists).toList(), true);
+    void awaitMembers() throws IOException, InterruptedException {
+        run(layout.peers().stream().filter(cluster::lists).toList(), true, false);
     }
 
     /** The catalog's members go first, since no node is ready without them. */
-    private void run(List<Peer> nodes, boolean asMembers) throws IOException {
+    private void run(List<Peer> nodes, boolean asMembers, boolean isRestore) throws IOException, InterruptedException {
         List<Peer> unready = new ArrayList<>(nodes);
         unready.sort(Comparator.comparing(node -> !cluster.lists(node)));
         int atOnce = cluster.catalog().size() + Runtime.getRuntime().availableProcessors();
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            CatalogAdmin admin = new CatalogAdmin(transport, cluster.listing());
             Stopwatch sinceProgress = AwakeClock.startWatch();
             while (!unready.isEmpty()) {
                 int bootedBefore = booted.size();
@@ -83,6 +91,9 @@ final class Launch {
                                 && (!asMembers || servesHttp(node)))
                         || booted.size() > bootedBefore) {
                     sinceProgress.reset().start();
+                } else if (sinceProgress.elapsed().compareTo(BEFORE_ASKING_WHY) > 0 && admin.awaitsRecovery()) {
+                    recover(admin, isRestore);
+                    sinceProgress.reset().start();
                 } else if (sinceProgress.elapsed().compareTo(PATIENCE) > 0) {
                     throw failure(unready.getFirst(), "did not become ready");
                 } else {
@@ -90,6 +101,18 @@ final class Launch {
                 }
             }
         }
+    }
+
+    private void recover(CatalogAdmin admin, boolean isRestore) throws IOException, InterruptedException {
+        if (!isRestore) {
+            throw new IOException(
+                    "the catalog may lack its last jobs, since most members have an empty, copied or restored folder. Put their own folders back. Or run 'catalog recover --cluster %s' to go on from these, and then 'cluster up' again"
+                            .formatted(processes.clusterFile()));
+        }
+        Recovery recovery = admin.recover(List.of(), false);
+        cluster.withCatalog(recovery.members())
+                .withCatalogId(recovery.catalogId())
+                .write(processes.clusterFile());
     }
 
     /** Running nodes of another protocol would never answer. Each is asked twice, since it may just be ending. */

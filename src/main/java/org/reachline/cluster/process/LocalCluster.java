@@ -107,11 +107,16 @@ public final class LocalCluster {
     }
 
     /** The layout is written first, so that {@link #down} finds all nodes. A failure takes back those that are new. */
-    private void launch(LocalClusterLayout layout, int formerNodes, Processes processes) throws IOException {
+    private void launch(LocalClusterLayout layout, int formerNodes, Processes processes)
+            throws IOException, InterruptedException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
         try {
-            new Launch(processes, cluster, layout).startAll();
+            boolean isRestore = false;
+            for (Peer node : layout.peers()) {
+                isRestore |= cluster.lists(node) && Node.holdsBackup(processes.data(node));
+            }
+            new Launch(processes, cluster, layout).startAll(isRestore);
         } catch (IOException e) {
             int kept = Math.max(formerNodes, layout.nodesUpToTheLastOf(cluster));
             stop(layout.peers().subList(kept, layout.nodes()), processes);
@@ -262,7 +267,7 @@ public final class LocalCluster {
             throws IOException, InterruptedException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            CatalogAdmin admin = new CatalogAdmin(transport, cluster.catalog());
+            CatalogAdmin admin = new CatalogAdmin(transport, cluster.listing());
             List<Peer> members = admin.members();
             for (Peer node : layout.peers()) {
                 if (members.size() < layout.members()) {

@@ -25,6 +25,12 @@ import org.reachline.cluster.UnknownJobException;
 public interface JobService extends TokenService {
     /** Returns this service for a token's holder. A call that reaches the leader after the token has ended fails with {@link EndedTokenException}. */
     JobService withToken(String digest);
+
+    /** Tells whether these are the jobs of the catalog with an id, or of one that replaces it. Is quick. */
+    default boolean isOfCatalog(String id) {
+        return id.isEmpty();
+    }
+
     /**
      * Completes with the job's id once the job is durable. Fails with {@link RefusedException}, or if the submission is
      * malformed with {@link IllegalArgumentException}. If it leaves out a part of its files that the catalog does not

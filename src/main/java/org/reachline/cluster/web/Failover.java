@@ -162,6 +162,9 @@ final class Failover implements AutoCloseable {
                 // Without these, the gate would take this for an earlier release's command.
                 .header("User-Agent", "reachline")
                 .header("Accept", "*/*");
+        if (!cluster.catalogId().isEmpty()) {
+            request.header(Gate.CATALOG_HEADER, cluster.catalogId());
+        }
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE)
                     .header(TokenRoutes.REQUEST_KEY, key)

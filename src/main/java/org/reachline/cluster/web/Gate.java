@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.reachline.cluster.Token;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
 
@@ -25,6 +26,9 @@ import org.reachline.platform.transport.Credentials;
  */
 final class Gate implements Handler {
     static final String BEARER = "Bearer ";
+
+    /** Has the id of the catalog that a client means. A member of another says that it is unavailable, so that the client asks the next. */
+    static final String CATALOG_HEADER = "X-Reachline-Catalog";
 
     private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
     private static final String PAGE_HEADER = "X-Reachline-Page";
@@ -63,6 +67,10 @@ final class Gate implements Handler {
                 && Objects.requireNonNullElse(context.userAgent(), "").startsWith("Java-http-client/")) {
             throw new NotAcceptableResponse(
                     "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header");
+        }
+        String catalogId = context.header(CATALOG_HEADER);
+        if (catalogId != null && !jobs.isOfCatalog(catalogId)) {
+            throw new UnavailableException("it is not in the recovered catalog that the connection file names");
         }
         Caller caller = admit(context);
         caller.noteIn(context);

@@ -28,6 +28,7 @@ import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
@@ -195,6 +196,11 @@ class LeftoverExchangeTest {
 
     private LeftoverExchange start(Peer node, Map<Copy, Table> tables, Set<Peer> nodes) {
         LeftoverCopies copies = new LeftoverCopies() {
+            @Override
+            public Lineage lineage() {
+                return Lineage.FIRST;
+            }
+
             @Override
             public List<Copy> list() {
                 return List.copyOf(tables.keySet());

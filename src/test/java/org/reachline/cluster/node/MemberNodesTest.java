@@ -44,7 +44,7 @@ class MemberNodesTest {
                 Node successor = start(cluster, b);
                 NettyTransport operator = NettyTransport.forCaller(cluster.credentials())) {
             awaitReady(a, operator);
-            new CatalogAdmin(operator, cluster.catalog()).replace("a", b);
+            new CatalogAdmin(operator, cluster.listing()).replace("a", b);
             awaitStatus(
                     successor,
                     status -> status.leader().equals("b") && status.nodes().size() == 2);

@@ -31,12 +31,17 @@ class RecoveredNodeTest {
             try (Node node = Node.start(
                             new NodeConfig(cluster, heir, heir.host(), folder, 1, 64 << 20, Duration.ofDays(1)));
                     NettyTransport operator = NettyTransport.forCaller(cluster.credentials())) {
-                new CatalogAdmin(operator, cluster.catalog()).recover(List.of(heir), true);
+                String id = new CatalogAdmin(operator, cluster.listing())
+                        .recover(List.of(heir), true)
+                        .catalogId();
 
                 while (!Readiness.of(heir, true, operator).join()) {
                     Thread.sleep(50);
                 }
                 assertThat(node.jobs().status().join().leader()).isEqualTo("heir");
+                assertThat(List.of(id, "another recovery's"))
+                        .filteredOn(node.jobs()::isOfCatalog)
+                        .containsExactly(id);
             }
         }
     }

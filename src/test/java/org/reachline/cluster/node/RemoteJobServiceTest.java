@@ -37,8 +37,8 @@ class RemoteJobServiceTest {
                         },
                         CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
             });
-            JobService jobs =
-                    new RemoteJobService(network.join("member"), () -> Optional.of(MemoryNetwork.peer("leader")));
+            JobService jobs = new RemoteJobService(
+                    network.join("member"), () -> Optional.of(MemoryNetwork.peer("leader")), String::isEmpty);
 
             assertThat(IntStream.range(0, CLIENTS)
                             .mapToObj(_ -> jobs.otherResult("j", 1))

@@ -89,6 +89,23 @@ class ClusterClientTest {
     }
 
     @Test
+    void passesOverAMemberOfACatalogThatTheFilesOwnHasReplaced() throws IOException {
+        FakeJobs replaced = new FakeJobs();
+        FakeJobs recovered = new FakeJobs();
+        recovered.catalogId = "recovered";
+        List<Peer> members = List.of(
+                new Peer("a", "127.0.0.1", serve(replaced) - 1, "here"),
+                new Peer("b", "127.0.0.1", serve(recovered) - 1, "here"));
+
+        try (ClusterClient client = new ClusterClient(new ClusterFile(1, members, CREDENTIALS, "recovered"))) {
+            client.submit(JobSpec.of(SUBMISSION)).join();
+        }
+
+        assertThat(replaced.submissions).isEmpty();
+        assertThat(recovered.submissions).containsOnlyKeys("key");
+    }
+
+    @Test
     void aMemberThatStoodStillPassesOnNoJobOfACommandThatHasGone() throws IOException {
         FakeJobs jobs = new FakeJobs();
         CompletableFuture<Void> goesOn = new CompletableFuture<>();

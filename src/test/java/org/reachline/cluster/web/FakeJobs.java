@@ -52,6 +52,7 @@ final class FakeJobs implements JobService {
 
     final Map<String, Submission> submissions = new ConcurrentHashMap<>();
     final Map<String, Result> results = new ConcurrentHashMap<>();
+    volatile String catalogId = "";
     final Map<String, SourcePart> parts = new ConcurrentHashMap<>();
     final Set<String> declaredQueries = ConcurrentHashMap.newKeySet();
     private final Map<String, String> ownersByToken = new ConcurrentHashMap<>();
@@ -64,6 +65,11 @@ final class FakeJobs implements JobService {
     volatile boolean hasLeader = true;
     volatile Runnable beforeSpec = () -> {};
     volatile Runnable beforeStatus = () -> {};
+
+    @Override
+    public boolean isOfCatalog(String id) {
+        return id.equals(catalogId);
+    }
 
     @Override
     public JobService withToken(String digest) {

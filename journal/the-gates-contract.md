@@ -30,7 +30,7 @@ The old model is asked only about facts that the revision has, and nothing is as
 - A cut wait is no CTL formula. The logic cannot speak of the state after a step, nor avoid a step. `after 0` does not stop at the response. Hence the variant of the model.
 - An optional switch that ends a wait takes no path from it. Counting those would stop every new mode that an operator may switch to. So one counts only if a switch that carried the wait has gone.
 - **Wrong guess:** that the result already tells of each cycle. Past 100,000 states it only samples, and the factory's 8 modes all say "not ruled out". The full search takes 2.6 s after a check of 3.9 s (small, tenths, one run).
-  That is the price of the contract, on each revision that changes a net.
+  That is the price of the contract, on each revision that changes such a net. The medium line, whose ovens cannot jam, has no such warning and needs no search. The full one was not measured.
 - Comparing the one cycle that each result names was rejected: a second cycle need not be the one that is named.
 
 **What still passes, by the contract.** A wait that an urgent switch to the same mode could already end, and now ends more often. A second retry in a property that already needed `fair`.
@@ -57,6 +57,11 @@ The second row adds a `rare` jam, a `fair` acknowledgement and a `leads to` that
 | As generated | 0 of 40 | 9 of 9 | 8 | 3 |
 | With `fair` and `rare` | 0 of 40 | 9 of 9 | 8 | 3 |
 
+On the first and third night, 0.6.0 was unsure of 3 of the 26 clean revisions that loosen nothing, and of 17 of them with `fair` and `rare`. The 3 were tighter bounds of a module.
+With the contract none is. The three passes in the last column follow a revision whose new requirement fails. They add a comment, add a requirement, and change a timer by less than a tenth.
+
+An old model in milliseconds, which meets `--time-limit 15`: the first revision took 20 s and the next 6 s. On two nodes it was 19 s, and then 5 s twice. These are single runs on a busy machine.
+
 ## Tests whose expectation changed
 
 | Test | Now | Why |
@@ -75,5 +80,6 @@ The second row adds a `rare` jam, a `fair` acknowledgement and a `leads to` that
 | `ObligationsTest`: a new mode whose urgent switch restarts a waiting instance | `CutWaitsTest`: unsure, unless an old mode ends the wait in the same way. It passed. | A switch newly ends the wait |
 | `ObligationsTest`: an urgent switch that leaves before the press starts | Unsure. It passed. | The property is newly vacuous |
 | `ObligationsTest`: a new urgent switch, and a rare alarm | Unsure as before, in other words | |
+| `ReleasedPassesTest` | Also has the rules of 0.6.0 | Its passes are shown as undecided |
 | `RetimingTest`: two known false alarms | They pass | |
 | `MorningTest`: a shorter mode, locally and on a cluster | A cut wait, which is then accepted | The shorter mode passes, and this again needs a further check on the cluster |

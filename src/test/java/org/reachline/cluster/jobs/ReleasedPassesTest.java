@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.check.Findings;
 import org.reachline.check.JudgingRules;
@@ -94,13 +95,16 @@ class ReleasedPassesTest {
         }
     }
 
-    @Test
-    void aComparisonByABuildBetweenTwoReleasesIsNoPass() throws IOException {
+    /** The first number is that of a build between two releases. The second is that of 0.6.0, which passed new cycles in no time. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6})
+    void aComparisonByEarlierRulesIsNoPass(int rules) throws IOException {
         ReleasedFiles.unpack("ca673bfc-set-aside.zip", folder);
         try (TestLedger ledger = TestLedger.form(folder.resolve("new"), LedgerLimits.DEFAULT)) {
             ledger.merge(ledger.contentsOf(new Copy(folder.resolve("n1/catalog/set-aside/1/1"))));
 
-            Result shown = asJudgedBy(new JudgingRules(3, 4, 4), ledger, job(ledger, "compared.tnces"));
+            Result shown = asJudgedBy(
+                    new JudgingRules(JudgingRules.CURRENT.engines(), 4, rules), ledger, job(ledger, "compared.tnces"));
 
             assertThat(ExitCode.ofNewFindings(shown)).isEqualTo(ExitCode.NO_VERDICT);
         }

@@ -83,6 +83,9 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private volatile String lastTrouble = "";
 
+    /** Whether all members in the connection file answer, and none has the catalog that it names, as after a restore of an earlier backup. */
+    private volatile boolean isCatalogOfFileLost;
+
     ReplicaSupervisor(
             Transport transport,
             CatalogFolder folder,
@@ -141,7 +144,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 copies.listOfCurrent().orElse(null),
                 seat.pledge(),
                 runner.replica().isEmpty() && (seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
-                founder.awaitsRecovery(),
+                founder.awaitsRecovery() || isCatalogOfFileLost,
                 runner.replica().map(Replica::glance).orElse(null),
                 runner.soleRun().orElse(null));
     }
@@ -189,7 +192,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         MemberStanding own = standing();
         CensusPoller.Part part = partOf(own, poller.last());
         Census census = poller.poll(own, part);
-        Roster roster = own.roster();
+        // Each answer has reached the seat before the census.
+ isCatalogOfFileLost = census.silent(seat.listing().members()).isEmpty() && seat.roster().filter(list -> !seat.listing().allows(list)).isPresent();
+ Roster roster = own.roster();
         if (roster != null && !seat.listing().allows(roster)) {
             if (poller.hasTriedAll()) {
                 report(

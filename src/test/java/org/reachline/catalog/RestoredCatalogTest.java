@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.protocol.Listing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -226,6 +227,25 @@ class RestoredCatalogTest {
                         .isPresent());
             }
             assertThat(ids).hasSize(2);
+        }
+    }
+
+    @Test
+    void aBackupFromBeforeARecoveryIsRecoveredUnderThePresentConnectionFile() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            backUp(group);
+            Listing file = TestGroup.listing(group.peers());
+            for (int restore = 0; restore < 2; restore++) {
+                group.stop("a");
+                group.restore("a");
+                group.start("a", file);
+                CatalogAdmin admin = TestGroup.promptAdmin(group.network.join("operator"), file);
+                awaitTrue(admin::awaitsRecovery);
+
+                file = new Listing(file.certificate(), file.members(), admin.recover(List.of(), false).catalogId());
+
+                assertThat(group.get("job")).isEqualTo("backed up");
+            }
         }
     }
 

@@ -193,8 +193,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         CensusPoller.Part part = partOf(own, poller.last());
         Census census = poller.poll(own, part);
         // Each answer has reached the seat before the census.
- isCatalogOfFileLost = census.silent(seat.listing().members()).isEmpty() && seat.roster().filter(list -> !seat.listing().allows(list)).isPresent();
- Roster roster = own.roster();
+        isCatalogOfFileLost = census.silent(seat.listing().members()).isEmpty()
+                && seat.roster().filter(list -> !seat.listing().allows(list)).isPresent();
+        Roster roster = own.roster();
         if (roster != null && !seat.listing().allows(roster)) {
             if (poller.hasTriedAll()) {
                 report(

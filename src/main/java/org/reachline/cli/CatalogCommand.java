@@ -59,6 +59,7 @@ final class CatalogCommand {
             @Parameters(index = "1", paramLabel = "NODE", description = "A node's name, as status shows it.")
                     String successor)
             throws IOException, InterruptedException {
+        requireRoomForNote(connection);
         Peer node = runningNode(connection, successor);
         change(connection, (admin, before) -> {
             List<Peer> both = admin.beginToReplace(former, node);
@@ -169,6 +170,24 @@ final class CatalogCommand {
             throw new IllegalArgumentException(
                     "nothing was changed, since %s cannot be rewritten (%s). Use a copy of it in a folder that you can write"
                             .formatted(file, e));
+        }
+    }
+
+    /** A file that can be rewritten in place may lie in a folder that takes no further one. */
+    private static void requireRoomForNote(ConnectionOption connection) throws IOException {
+        ClusterFile cluster = read(connection);
+        requireRewritable(connection.file());
+        Path note = changing(connection);
+        boolean isUnderWay = Files.exists(note);
+        try {
+            cluster.write(note);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "nothing was changed, since %s cannot be written (%s). Use a copy of the connection file in a folder that you can write"
+                            .formatted(note, e));
+        }
+        if (!isUnderWay) {
+            Files.delete(note);
         }
     }
 

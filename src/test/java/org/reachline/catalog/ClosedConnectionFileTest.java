@@ -38,4 +38,20 @@ class ClosedConnectionFileTest {
         }
         assertThat(said.toString()).contains("nothing was changed", "cannot be rewritten");
     }
+
+    /** A name that leaves no room for the suffix stands in for a closed folder, which root could write. */
+    @Test
+    void aReplacementIsRefusedBeforeItBeginsIfItsNoteCannotBeWrittenBesideTheFile(@TempDir Path root)
+            throws IOException {
+        Path file = root.resolve("c".repeat(250));
+        ClusterFile.create(List.of(new Peer("a", "127.0.0.1", ReservedPorts.take(2), "machine")))
+                .write(file);
+        StringWriter said = new StringWriter();
+        PrintWriter output = new PrintWriter(said, true);
+
+        assertThat(Main.run(output, output, "catalog", "replace", "a", "b", "--cluster", file.toString()))
+                .isEqualTo(2);
+
+        assertThat(said.toString()).contains("nothing was changed", "cannot be written");
+    }
 }

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.Listing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -18,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.transport.Peer;
 
 /** A restore cuts a history off. A disk of that history gives its contents to the one that follows, and never its log. */
@@ -242,7 +242,10 @@ class RestoredCatalogTest {
                 CatalogAdmin admin = TestGroup.promptAdmin(group.network.join("operator"), file);
                 awaitTrue(admin::awaitsRecovery);
 
-                file = new Listing(file.certificate(), file.members(), admin.recover(List.of(), false).catalogId());
+                file = new Listing(
+                        file.certificate(),
+                        file.members(),
+                        admin.recover(List.of(), false).catalogId());
 
                 assertThat(group.get("job")).isEqualTo("backed up");
             }

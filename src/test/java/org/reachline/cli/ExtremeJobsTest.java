@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.transport.Peer;
@@ -150,7 +151,7 @@ class ExtremeJobsTest {
         }
     }
 
-    /** A job that was cut short has either no count, or the right counts and no wrong verdict. It is no pass. */
+    /** A job that was cut short has no count or the right ones, and no wrong verdict. It is no pass. */
     private static void assertAgrees(Result.Complete expected, CommandRun run) {
         assertThat(run.exitCode()).as(run.err()).isIn(1, 3);
         Result result = run.results().getFirst();
@@ -163,12 +164,19 @@ class ExtremeJobsTest {
             assertThat(verdicts(expected)).containsAll(verdicts(complete));
             assertThat(complete.properties().size() + complete.undecided().size())
                     .isGreaterThanOrEqualTo(expected.properties().size());
+        } else if (result instanceof Result.Decided decided) {
+            assertThat(decided.error()).isNotEmpty().doesNotContain("heap");
+            assertThat(Findings.of(expected)).containsAll(Findings.of(decided));
+            assertThat(verdicts(expected)).containsAll(verdicts(decided));
+            assertThat(Findings.of(expected))
+                    .allMatch(finding -> Findings.of(decided).contains(finding)
+                            || decided.undecidedNames().contains(finding.name()));
         } else {
             assertThat(((Result.Unanswered) result).error()).doesNotContain("heap");
         }
     }
 
-    private static List<String> verdicts(Result.Complete result) {
+    private static List<String> verdicts(Result.Judged result) {
         return result.properties().stream()
                 .map(property -> property.name() + (property.holds() ? " holds" : " fails"))
                 .toList();

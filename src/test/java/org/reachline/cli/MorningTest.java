@@ -286,10 +286,10 @@ class MorningTest {
                 .results()
                 .getFirst();
 
-        assertThat(((Result.Unanswered) result).error()).isEqualTo("the time limit of 0.2 s has passed");
+        assertThat(((Result.Decided) result).error()).isEqualTo("the time limit of 0.2 s has passed");
     }
 
-    /** The search meets the violation after 2,000 states, which is more than a failed job's own brief search visits. */
+    /** The search meets the violation after 2,000 states, which is more than a failed job's own brief search visits. A check that keeps its graph has no walks. */
     @ParameterizedTest
     @ValueSource(strings = {"--data", "--cluster"})
     void aTimeLimitKeepsWhatTheSearchHasMet(String venue) throws IOException {
@@ -303,7 +303,7 @@ class MorningTest {
                                         .collect(Collectors.joining()),
                                 lamps.stream().map(lamp -> lamp + ".lit").collect(Collectors.joining(" + "))));
 
-        Result result = run("check", venue, "--json", "--no-reuse", "--time-limit", "5", large)
+        Result result = run("check", venue, "--json", "--no-reuse", "--keep-graph", "--time-limit", "5", large)
                 .expect(3)
                 .results()
                 .getFirst();

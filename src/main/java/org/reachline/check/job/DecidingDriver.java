@@ -181,7 +181,10 @@ final class DecidingDriver implements Job {
             return;
         }
         JobLabel timed = label.havingSpent(label.spent().plus(age.elapsed()));
-        JobDriver started = JobDriver.start(timed, parsed, options, runner, executor);
+        // A night's faulty revisions must not take the cores of those that have no verdict yet.
+        JobDriver started = runningOutOfPatience
+                ? JobDriver.startSpeculatively(timed, parsed, options, runner, executor)
+                : JobDriver.start(timed, parsed, options, runner, executor);
         count = started;
         withdrawIfEnded();
         var _ = started.result().thenAccept(ended -> {

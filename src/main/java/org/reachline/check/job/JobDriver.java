@@ -107,6 +107,9 @@ final class JobDriver implements Job {
     /** A step that ends the job is on its way, so no other need be finished. */
     private volatile boolean endQueued;
 
+    /** Whether its count is to have only the cores and memory that no other job needs. */
+    private boolean speculative;
+
     private volatile boolean cancelled;
     /** Tells whether the time limit and its grace have passed. */
     private volatile BooleanSupplier overdue = () -> false;
@@ -149,14 +152,24 @@ final class JobDriver implements Job {
             TaskRunner runner,
             Executor executor,
             TraceBudget traces) {
-        JobDriver driver = new JobDriver(label, parsed, options, runner, executor, traces);
-        driver.step(() -> {});
+        return new JobDriver(label, parsed, options, runner, executor, traces).begin();
+    }
+
+    /** Starts a count that its job can do without. */
+    static JobDriver startSpeculatively(
+            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
+        JobDriver driver = new JobDriver(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES));
+        driver.speculative = true;
+        return driver.begin();
+    }
+
+    private JobDriver begin() {
+        step(() -> {});
         if (options.timeLimitMillis() > 0) {
-            JobTimer.start(
-                    runner, label.millisLeftOf(options.timeLimitMillis()), driver.result, driver::reachTimeLimit);
-            driver.lookPastTracesLater(new VerdictsFirst(runner));
+            JobTimer.start(runner, label.millisLeftOf(options.timeLimitMillis()), result, this::reachTimeLimit);
+            lookPastTracesLater(new VerdictsFirst(runner));
         }
-        return driver;
+        return this;
     }
 
     @Override
@@ -299,7 +312,8 @@ final class JobDriver implements Job {
             conclude(cover.orElseThrow());
             proceed();
         } else {
-            underWay.pursue(items, entries -> launch(agenda.cutter().cut(entries)));
+            underWay.pursue(
+                    items, speculative, entries -> launch(agenda.cutter().cut(entries)));
         }
     }
 

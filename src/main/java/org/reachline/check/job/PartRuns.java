@@ -22,9 +22,10 @@ final class PartRuns {
     /**
      * Cancels those that are not among a plan's items, starts those that are missing, and confirms those that are needed.
      *
+     * @param speculative whether even the needed ones are to have only what no other job needs
      * @param launch starts the task of some entries, and {@link #add adds} it
      */
-    void pursue(List<TaskPlan.Item> items, Function<Set<Integer>, TaskRun> launch) {
+    void pursue(List<TaskPlan.Item> items, boolean speculative, Function<Set<Integer>, TaskRun> launch) {
         checkState(items.stream().anyMatch(TaskPlan.Item::needed), "the job can neither end nor go on");
         Set<Set<Integer>> unwanted = new HashSet<>(byEntries.keySet());
         items.forEach(item -> unwanted.remove(item.entries()));
@@ -32,7 +33,7 @@ final class PartRuns {
         for (TaskPlan.Item item : items) {
             PartRun task = byEntries.get(item.entries());
             TaskRun run = task == null ? launch.apply(item.entries()) : task.run();
-            if (item.needed() && confirmed.add(run)) {
+            if (item.needed() && confirmed.add(run) && !speculative) {
                 run.confirm();
             }
         }

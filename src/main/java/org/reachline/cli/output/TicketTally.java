@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
@@ -64,18 +65,24 @@ final class TicketTally {
         open.forEach((ticket, told) -> {
             VerdictsSoFar known = ticket.progress().get().verdicts();
             if (known != null) {
-                addNews(told, "FAILS", known.findings(), lines);
-                addNews(told, "holds", total == 1 ? known.holding() : List.of(), lines);
+                addNews(told, "FAILS", known.findings(), Wording::some, lines);
+                addNews(
+                        told,
+                        "holds",
+                        total == 1 ? known.holding() : List.of(),
+                        names -> String.join(", ", names),
+                        lines);
             }
         });
         return lines;
     }
 
-    private static void addNews(Told told, String verdict, List<String> names, List<String> lines) {
+    private static void addNews(
+            Told told, String verdict, List<String> names, Function<List<String>, String> listing, List<String> lines) {
         List<String> fresh = new ArrayList<>(names);
         fresh.removeIf(name -> !told.lines().add(verdict + name));
         if (!fresh.isEmpty()) {
-            lines.add(Printable.line("%s: so far, %s: %s".formatted(told.model(), verdict, String.join(", ", fresh))));
+            lines.add(Printable.line("%s: so far, %s: %s".formatted(told.model(), verdict, listing.apply(fresh))));
         }
     }
 }

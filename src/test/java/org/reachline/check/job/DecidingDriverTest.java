@@ -116,6 +116,14 @@ class DecidingDriverTest {
     }
 
     @Test
+    void idleCoresCountWhatIsLeftOfAFaultyModel() {
+        Result result = check(LATE, VERDICTS_ONLY, LATE_RUN);
+
+        assertThat(result.status()).isEqualTo(Status.COMPLETE);
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
+    }
+
+    @Test
     void aDeciderWithADefectCostsOnlyItsOwnVerdicts() {
         Decider broken = (_, _) -> {
             throw new IllegalStateException("broken");

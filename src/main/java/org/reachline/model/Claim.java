@@ -1,5 +1,6 @@
 package org.reachline.model;
 
+import java.util.Optional;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -61,9 +62,10 @@ public sealed interface Claim {
 
     /**
      * After the trigger, the response comes on every path, after waits of at least {@code least} and at most {@code limit} in
-     * all. A side that is a {@link StateFormula.Fires} stands for a step that fires it, and any other for a state.
+     * all. A side that is a {@link StateFormula.Fires} stands for a step that fires it, and any other for a state. The
+     * response may also be a {@link StateFormula.FiresUnless}, which has both.
      *
-     * @param least is {@link #NO_LEAST} unless the trigger is a step
+     * @param least is {@link #NO_LEAST} unless the trigger is a step, and the response has no excuse
      */
     record LeadsTo(StateFormula trigger, StateFormula response, long least, long limit, ClaimScope scope)
             implements Claim {
@@ -72,6 +74,24 @@ public sealed interface Claim {
 
         public LeadsTo(StateFormula trigger, StateFormula response, long limit) {
             this(trigger, response, NO_LEAST, limit, ClaimScope.WHOLE_GRAPH);
+        }
+
+        /** Returns the steps that end a wait, if any do. */
+        public Optional<StateFormula.Fires> endingSteps() {
+            return switch (response) {
+                case StateFormula.Fires steps -> Optional.of(steps);
+                case StateFormula.FiresUnless either -> Optional.of(either.steps());
+                default -> Optional.empty();
+            };
+        }
+
+        /** Returns the formula of the states that end a wait, if any do. */
+        public Optional<StateFormula> endingStates() {
+            return switch (response) {
+                case StateFormula.Fires _ -> Optional.empty();
+                case StateFormula.FiresUnless either -> Optional.of(either.excuse());
+                default -> Optional.of(response);
+            };
         }
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.model;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +36,7 @@ public sealed interface StateFormula {
 
     static StateFormula not(StateFormula operand) {
         return switch (operand) {
+            case FiresUnless _ -> throw new IllegalArgumentException("a response with an excuse is no set of states");
             case Not(StateFormula inner) -> inner;
             case Marking(List<Formula> formulas) ->
                 new Marking(formulas.stream()
@@ -46,6 +49,7 @@ public sealed interface StateFormula {
 
     /** Joins the operands that speak only of the marking, since they need but one set between them. */
     static StateFormula and(List<StateFormula> operands) {
+        checkArgument(operands.stream().noneMatch(FiresUnless.class::isInstance), "a response with an excuse is no set of states");
         List<Marking> markings = operands.stream()
                 .filter(Marking.class::isInstance)
                 .map(Marking.class::cast)
@@ -91,6 +95,7 @@ public sealed interface StateFormula {
     default Stream<StateFormula> parts() {
         Stream<StateFormula> operands = switch (this) {
             case Marking _, Fires _, Deadlock _ -> Stream.of();
+            case FiresUnless either -> Stream.of(either.steps(), either.excuse());
             case Not not -> Stream.of(not.operand());
             case And and -> and.operands().stream();
             case ExistsNext next -> Stream.of(next.operand());
@@ -107,6 +112,8 @@ public sealed interface StateFormula {
             case Marking marking ->
                 new Marking(configurations.stream().map(marking.formulas()::get).toList());
             case Fires fires -> fires.select(configurations);
+            case FiresUnless either ->
+                new FiresUnless(either.steps().select(configurations), (Marking) either.excuse().select(configurations));
             case Deadlock _ -> this;
             case Not not -> new Not(not.operand().select(configurations));
             case And and ->
@@ -163,6 +170,17 @@ public sealed interface StateFormula {
         @Override
         public Fires select(List<Integer> configurations) {
             return new Fires(configurations.stream().map(transitions::get).toList());
+        }
+    }
+
+    /**
+     * The response of {@code leads to STEP unless STATE}, and never a part of another formula. The wait ends with one of the steps,
+     * or in a state with the excuse. A judge that knows only {@link Fires} and {@link Marking} must leave such a claim to another.
+     */
+    record FiresUnless(Fires steps, Marking excuse) implements StateFormula {
+        /** Returns the formula of the states that have the excuse, or in which one of the steps can fire. */
+        public StateFormula asStates() {
+            return or(List.of(excuse, steps));
         }
     }
 

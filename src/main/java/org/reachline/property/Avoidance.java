@@ -2,6 +2,7 @@ package org.reachline.property;
 
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 
@@ -40,20 +41,18 @@ final class Avoidance {
             FormulaSets formulas,
             ReachableSets sets,
             Trigger trigger,
-            StateFormula response,
+            Claim.LeadsTo claim,
             WaitMoves wait,
             int among) {
         this.formulas = formulas;
         this.sets = sets;
-        this.response = response;
+        response = claim.response();
         this.wait = wait;
         model = formulas.model;
         algebra = formulas.algebra;
         moves = wait.moves();
         hasSwitches = IntStream.range(0, model.switches().size()).anyMatch(moves::takesSwitch);
-        int unanswered = response instanceof StateFormula.Fires
-                ? formulas.states
-                : formulas.complement(formulas.satisfying(response));
+        int unanswered = formulas.lackingResponse(claim);
         cone = trigger.cone(unanswered);
         waiting = algebra.intersection(algebra.intersection(cone, among), unanswered);
         answered = algebra.difference(cone, waiting);

@@ -53,7 +53,7 @@ record ClaimCost(Kind kind, long pairs) {
     private static void addSearches(StateFormula formula, List<Kind> searches) {
         switch (formula) {
             case StateFormula.Marking _ -> {}
-            case StateFormula.Fires _, StateFormula.Deadlock _ -> searches.add(Kind.MOVES);
+            case StateFormula.Fires _, StateFormula.FiresUnless _, StateFormula.Deadlock _ -> searches.add(Kind.MOVES);
             case StateFormula.Not not -> addSearches(not.operand(), searches);
             case StateFormula.And and -> and.operands().forEach(operand -> addSearches(operand, searches));
             case StateFormula.ExistsNext next -> add(Kind.SOME_PATHS, searches, next.operand());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
@@ -49,6 +50,11 @@ final class FormulaSets {
         return known;
     }
 
+    /** Returns the states in which a wait for a response goes on. */
+    int lackingResponse(Claim.LeadsTo claim) {
+        return claim.endingStates().map(ending -> complement(satisfying(ending))).orElse(states);
+    }
+
     /** Returns some of a set's states that satisfy a formula, if any do. One state in which a formula about paths fails is found sooner than all. */
     int someSatisfying(int among, StateFormula formula, SetAlgebra maker) {
         List<StateFormula> parts =
@@ -82,6 +88,7 @@ final class FormulaSets {
         return switch (formula) {
             case StateFormula.Marking marking -> algebra.intersection(states, algebra.where(marking));
             case StateFormula.Fires fires -> algebra.firing(fires.onlyIn(scope::covers));
+            case StateFormula.FiresUnless either -> algebra.union(satisfying(either.steps()), satisfying(either.excuse()));
             case StateFormula.Deadlock _ -> withoutMoves();
             case StateFormula.Not not -> complement(satisfying(not.operand()));
             case StateFormula.And and -> {

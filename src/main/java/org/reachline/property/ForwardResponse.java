@@ -21,14 +21,13 @@ record ForwardResponse(
         FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, Trigger trigger, ForwardSets.Waits waits) {
     /** Returns nothing if the sets cannot follow these waits, or cannot tell whether fairness ends them. */
     static Optional<Verdict> judge(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, TraceBuilder trace) {
-        boolean awaitsStep = claim.response() instanceof StateFormula.Fires;
-        if (!(sets instanceof ForwardSets forward)
-                || !(awaitsStep || claim.response() instanceof StateFormula.Marking)) {
+        StateFormula ending = claim.endingStates().orElse(null);
+        if (!(sets instanceof ForwardSets forward) || !(ending == null || ending instanceof StateFormula.Marking)) {
             return Optional.empty();
         }
-        List<Formula> waiting = awaitsStep
+        List<Formula> waiting = ending == null
                 ? Collections.nCopies(formulas.model.configurations().size(), Formula.always())
-                : ((StateFormula.Marking) StateFormula.not(claim.response())).formulas();
+                : ((StateFormula.Marking) StateFormula.not(ending)).formulas();
         try (Trigger trigger = new Trigger(formulas, claim);
                 ForwardSets.Waits waits = trigger.follow(forward, waiting).orElse(null)) {
             return waits == null
@@ -90,9 +89,7 @@ record ForwardResponse(
             trigger.showAnswerAtOnce(trace);
             return;
         }
-        int waiting = claim.response() instanceof StateFormula.Fires
-                ? formulas.states
-                : formulas.complement(formulas.satisfying(claim.response()));
+        int waiting = formulas.lackingResponse(claim);
         try (ReachableSets.Stays stays = waits.quickest()) {
             WaitTimes times = new WaitTimes(
                     sets,

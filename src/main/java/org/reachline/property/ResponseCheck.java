@@ -54,11 +54,11 @@ final class ResponseCheck implements AutoCloseable {
         WaitMoves wait = WaitMoves.of(formulas.model, shared);
         moves = wait.moves();
         try (Trigger anywhere = new Trigger(formulas, shared)) {
-            avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait, among);
+            avoidance = new Avoidance(formulas, sets, anywhere, shared, wait, among);
             anyWaits = anywhere.beginsIn(avoidance.waiting);
             if (anyWaits && sets instanceof ExploredSets explored) {
                 boolean oneFailureWillDo = shared.scope().equals(ClaimScope.WHOLE_GRAPH)
-                        && !(shared.response() instanceof StateFormula.Fires);
+                        && shared.endingSteps().isEmpty();
                 boolean jams = oneFailureWillDo && avoidance.keepsToJams(anywhere);
                 latest = jams ? null : BoundedWaits.find(explored, formulas, avoidance, wait, shared.limit());
                 if (oneFailureWillDo) {

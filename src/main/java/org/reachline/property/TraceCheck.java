@@ -190,6 +190,7 @@ public final class TraceCheck {
                 where(state -> marking.formulas().get(state.configuration()).holds(state.marking()) == value);
             case StateFormula.Fires fires ->
                 where(state -> interpreter.canFire(state, fires.transitions().get(state.configuration())) == value);
+            case StateFormula.FiresUnless either -> possible(either.asStates(), value);
             case StateFormula.Deadlock _ -> where(state -> isDeadlock(state) == value);
             case StateFormula.Not not -> possible(not.operand(), !value);
             case StateFormula.And and -> {

@@ -44,7 +44,7 @@ final class UnansweredTrace {
             begun = new BitSet();
             trace.whereMove(wait.beginning()::takes).stream().forEach(position -> begun.set(position + 1));
         }
-        waiting = awaitsStep() ? trace.where(_ -> true) : possible.apply(claim.response(), false);
+        waiting = claim.endingStates().map(ending -> possible.apply(ending, false)).orElseGet(() -> trace.where(_ -> true));
         continuing = trace.whereMove(wait.moves()::takes);
     }
 
@@ -89,7 +89,7 @@ final class UnansweredTrace {
                 && !trace.whereMove(wait.answeredAtOnce()::takes).isEmpty()) {
             return true;
         }
-        BitSet answered = awaitsStep() ? new BitSet() : possible.apply(claim.response(), true);
+        BitSet answered = claim.endingStates().map(ending -> possible.apply(ending, true)).orElseGet(BitSet::new);
         // The time up to the response, which counts no further than the least time.
         long waits = claim.least();
         for (int position = last; position >= 0; position--) {
@@ -131,7 +131,7 @@ final class UnansweredTrace {
         Set<State> seen = new HashSet<>(List.of(start));
         for (Queue<State> pending = new ArrayDeque<>(seen); !pending.isEmpty(); ) {
             State state = pending.remove();
-            boolean answers = claim.response() instanceof StateFormula.Marking marking
+            boolean answers = claim.endingStates().orElse(null) instanceof StateFormula.Marking marking
                     && marking.formulas().get(state.configuration()).holds(state.marking());
             if (answers
                     || interpreter.longestWait(state) > 0
@@ -148,10 +148,6 @@ final class UnansweredTrace {
 
     private boolean goesOnBySwitch(State source, Edge edge) {
         return edge.move() instanceof Move.Reconfigure && wait.moves().takes(source.configuration(), edge.move());
-    }
-
-    private boolean awaitsStep() {
-        return claim.response() instanceof StateFormula.Fires;
     }
 
     private long delay(int position) {

@@ -31,7 +31,8 @@ record WaitMoves(
         MoveFilter beginning = claim.trigger() instanceof Fires trigger
                 ? MoveFilter.ALL.firing(trigger.onlyIn(claim.scope()::judges))
                 : null;
-        if (!(claim.response() instanceof Fires response)) {
+        Fires response = claim.endingSteps().orElse(null);
+        if (response == null) {
             return new WaitMoves(moves, beginning, null);
         }
         if (beginning == null) {

@@ -92,8 +92,8 @@ final class WaitTimer {
         boolean judged = isJudgedIn(configuration);
         trigger = judged && !(claim.trigger() instanceof Fires) ? signals.condition(claim.trigger()) : null;
         triggerSteps = judged && claim.trigger() instanceof Fires fires ? signals.transitions(fires) : NO_STEPS;
-        response = claim.response() instanceof Fires ? null : signals.condition(claim.response());
-        responseSteps = claim.response() instanceof Fires fires ? signals.transitions(fires) : NO_STEPS;
+        response = claim.endingStates().map(signals::condition).orElse(null);
+        responseSteps = claim.endingSteps().map(signals::transitions).orElse(NO_STEPS);
     }
 
     void arrived(WalkState state) {
@@ -145,7 +145,7 @@ final class WaitTimer {
         return Arrays.equals(triggerSteps, responseSteps)
                 || Set.copyOf(((Fires) claim.trigger()).transitions().get(configuration))
                         .equals(Set.copyOf(
-                                ((Fires) claim.response()).transitions().get(configuration)));
+                                claim.endingSteps().orElseThrow().transitions().get(configuration)));
     }
 
     /** False only if no {@code fair} transition can fire. */

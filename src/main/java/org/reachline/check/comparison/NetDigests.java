@@ -40,6 +40,7 @@ final class NetDigests {
         return switch (formula) {
             case StateFormula.Marking(List<Formula> formulas) -> of(formulas.get(configuration));
             case StateFormula.Fires(List<List<Integer>> fired) -> ofSteps(fired.get(configuration));
+            case StateFormula.FiresUnless either -> digest("unless", of(either.steps()), of(either.excuse()));
             case StateFormula.Deadlock() -> digest("deadlock");
             case StateFormula.Not(StateFormula operand) -> digest("not", of(operand));
             case StateFormula.And(List<StateFormula> operands) ->

@@ -85,7 +85,7 @@ final class EntryTruths {
     /** Returns how deep untils are nested on the left of others. To fold an until writes its left side twice. */
     static int doublings(StateFormula formula) {
         return switch (formula) {
-            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> 0;
+            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.FiresUnless _, StateFormula.Deadlock _ -> 0;
             case StateFormula.Not not -> doublings(not.operand());
             case StateFormula.And and ->
                 and.operands().stream().mapToInt(EntryTruths::doublings).max().orElse(0);
@@ -105,6 +105,7 @@ final class EntryTruths {
                 StateFormula.Fires own = steps.select(region.configurations());
                 yield own.isEmpty() ? Folding.FALSE : own;
             }
+            case StateFormula.FiresUnless _ -> throw new IllegalArgumentException("a wait with an excuse is not exchanged");
             case StateFormula.Deadlock _ -> Folding.and(formula, StateFormula.not(region.opening(model, _ -> true)));
             case StateFormula.Not not -> StateFormula.not(fold(not.operand(), region, !hoped));
             case StateFormula.And and ->

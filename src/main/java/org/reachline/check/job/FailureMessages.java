@@ -61,16 +61,16 @@ record FailureMessages(
         BigInteger value = verdict.value();
         Response response = value == null ? response(leads) : Response.COMES;
         if (response == Response.NEED_NOT_COME) {
-            return "the response need not come at all"
-                    + advice(leads.response()).orElseGet(() -> causes(leads.response()));
+            StateFormula awaited = leads.response() instanceof StateFormula.FiresUnless either ? either.steps() : leads.response();
+            return "the response need not come at all" + advice(awaited).orElseGet(() -> causes(awaited));
         }
         if (!measured) {
             return "the response can miss its time, which is "
                     + Joiner.on(" and ")
                             .skipNulls()
                             .join(
-                                    leads.least() > 0 ? "at least " + leads.least() : null,
-                                    leads.limit() == Claim.LeadsTo.NO_LIMIT ? null : "at most " + leads.limit());
+                                    leads.least() > 0 ? "at least " + time(leads.least()) : null,
+                                    leads.limit() == Claim.LeadsTo.NO_LIMIT ? null : "at most " + time(leads.limit()));
         }
         if (value == null && leads.limit() != Claim.LeadsTo.NO_LIMIT) {
             return response == Response.UNKNOWN

@@ -40,7 +40,7 @@ record PropertyVerdicts(
 
     /** A query takes the place of the properties that these warn of. */
     private static final Set<Allowance> ABOUT_OWN_PROPERTIES =
-            Set.of(Allowance.VACUOUS_PROPERTY, Allowance.ABSENT_PLACE);
+            Set.of(Allowance.VACUOUS_PROPERTY, Allowance.ABSENT_PLACE, Allowance.ANSWERS_ITSELF);
 
     /** Leaves out a property that is not known to hold or to fail. */
     List<PropertyResult> judge(

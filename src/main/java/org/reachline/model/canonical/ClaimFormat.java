@@ -26,7 +26,8 @@ final class ClaimFormat {
         EXISTS_NEXT,
         EXISTS_UNTIL,
         ALL_UNTIL,
-        FREE;
+        FREE,
+        FIRES_UNLESS;
 
         NumberWriter write(NumberWriter out) {
             return out.write(KINDS.indexOf(this));
@@ -61,6 +62,7 @@ final class ClaimFormat {
                         order,
                         out,
                         (own, net) -> out.writeList(TaskWriter.sorted(own, net.transitions())));
+            case StateFormula.FiresUnless either -> write(Kind.FIRES_UNLESS, List.of(either.steps(), either.excuse()), order, out);
             case StateFormula.Deadlock _ -> write(Kind.DEADLOCK, List.of(), order, out);
             case StateFormula.Not not -> write(Kind.NOT, List.of(not.operand()), order, out);
             case StateFormula.And and ->
@@ -83,6 +85,7 @@ final class ClaimFormat {
         }
         List<StateFormula> operands = in.readList(() -> readFormula(in));
         return switch (kind) {
+            case FIRES_UNLESS -> new StateFormula.FiresUnless((StateFormula.Fires) operands.getFirst(), (StateFormula.Marking) operands.getLast());
             case DEADLOCK -> new StateFormula.Deadlock();
             case NOT -> new StateFormula.Not(operands.getFirst());
             case AND -> new StateFormula.And(operands);

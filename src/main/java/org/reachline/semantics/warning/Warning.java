@@ -63,7 +63,8 @@ public record Warning(Kind kind, Location location, String message, List<Subject
         TIME_LOCK_UNDECIDED,
         VACUOUS_PROPERTY,
         NOT_KEPT,
-        ABSENT_PLACE;
+        ABSENT_PLACE,
+        ANSWERS_ITSELF;
 
         /** Returns what waives warnings of this kind. */
         public Allowance allowance() {

@@ -14,6 +14,8 @@ public sealed interface PropertyExpression {
         AND("(", " and ", ")"),
         OR("(", " or ", ")"),
         IMPLIES("(", " implies ", ")"),
+        /** Joins the response of a {@code leads to} and its excuse, and stands nowhere else. */
+        UNLESS("", " unless ", ""),
         EX("EX ", "", ""),
         AX("AX ", "", ""),
         EF("EF ", "", ""),
@@ -43,6 +45,17 @@ public sealed interface PropertyExpression {
     /** Returns the path that it consists of, if it is nothing more. */
     default Optional<Reference> lonePath() {
         return this instanceof Atom(Expression.Marked(Reference path)) ? Optional.of(path) : Optional.empty();
+    }
+
+    /** Returns the response of a {@code leads to} without what follows {@code unless}. */
+    default PropertyExpression withoutExcuse() {
+        return excuse().isPresent() ? ((Applied) this).parts().getFirst() : this;
+    }
+
+    default Optional<PropertyExpression> excuse() {
+        return this instanceof Applied(Operator operator, List<PropertyExpression> parts) && operator == Operator.UNLESS
+                ? Optional.of(parts.getLast())
+                : Optional.empty();
     }
 
     default Stream<Operand> operands() {

@@ -18,6 +18,8 @@ public final class PropertyParser {
     private static final List<Operator> PREFIXES =
             List.of(Operator.EX, Operator.AX, Operator.EF, Operator.AF, Operator.EG, Operator.AG);
 
+    private static final Set<Operator> CONNECTIVES = Set.of(Operator.NOT, Operator.AND, Operator.OR, Operator.IMPLIES);
+
     /** The words that can follow an operand, and that an operand, a number or a path must follow in turn. */
     private static final List<String> LINKS = List.of("implies", "U", "after", "within", "fair", "rare");
 
@@ -83,12 +85,38 @@ public final class PropertyParser {
         if (least.isEmpty() && tokens.at("after")) {
             throw new ModelException(tokens.location(), "'after' must come before 'within'");
         }
+        Template<PropertyExpression> ending = tokens.at("unless") ? excused(response, least.isPresent()) : response;
         return (name, scope) -> new Declaration.Property(
                 name,
                 trigger.in(scope),
-                response.in(scope),
+                ending.in(scope),
                 least.map(number -> number.in(scope)).orElse(null),
                 limit.map(number -> number.in(scope)).orElse(null));
+    }
+
+    /** Reads {@code unless} and its condition. */
+    private Template<PropertyExpression> excused(Template<PropertyExpression> response, boolean hasLeast) {
+        Location word = tokens.take().location();
+        if (hasLeast) {
+            throw new ModelException(word, "'unless' does not go with 'after'; give the least time a property of its own");
+        }
+        Template<PropertyExpression> excuse = implication(0);
+        if (tokens.at("within") || tokens.at("after")) {
+            throw new ModelException(tokens.location(), "'unless' comes last, as in 'p leads to q within 5 unless r'");
+        }
+        return scope -> {
+            PropertyExpression condition = unbracketed(excuse.in(scope));
+            if (!isAboutMarking(condition)) {
+                throw new ModelException(scope.locate(word), "'unless' is followed by a condition on places and modes, without paths or 'deadlock'");
+            }
+            return new Applied(Operator.UNLESS, List.of(response.in(scope), condition));
+        };
+    }
+
+    private static boolean isAboutMarking(PropertyExpression formula) {
+        return formula instanceof Applied(Operator operator, List<PropertyExpression> parts)
+                ? CONNECTIVES.contains(operator) && parts.stream().allMatch(PropertyParser::isAboutMarking)
+                : !(formula instanceof PropertyExpression.Deadlock);
     }
 
     /** Whether a side starts so that it means a state, even if it comes to a single path. */

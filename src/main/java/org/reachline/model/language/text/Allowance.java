@@ -25,6 +25,7 @@ public enum Allowance {
     VACUOUS_PROPERTY,
     NOT_KEPT,
     ABSENT_PLACE,
+    ANSWERS_ITSELF,
     /** To allow it accepts an undecided {@link #NO_TIME_LOCK}. To deny it changes nothing, since that is no pass. */
     TIME_LOCK_UNDECIDED;
 

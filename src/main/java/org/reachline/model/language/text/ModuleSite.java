@@ -199,7 +199,7 @@ final class ModuleSite {
 
     private Stream<HashCode> stepSides(Declaration.Property property) {
         return Stream.ofNullable(property.response())
-                .flatMap(response -> Stream.of(property.formula(), response))
+                .flatMap(response -> Stream.of(property.formula(), response.withoutExcuse()))
                 .flatMap(side -> side.lonePath().stream())
                 .filter(this::isStep)
                 .map(path -> digest("step " + path.text()));

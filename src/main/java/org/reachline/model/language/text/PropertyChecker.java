@@ -31,7 +31,8 @@ record PropertyChecker(Resolver resolver) {
             return;
         }
         PropertyNames.requireStepBeforeLeast(declared, isStep(declared.formula()));
-        var _ = isStep(response);
+        var _ = isStep(response.withoutExcuse());
+        response.excuse().ifPresent(this::formula);
         resolver.number(declared.least());
         resolver.number(declared.limit());
     }

@@ -70,7 +70,7 @@ interface PropertyNames {
         PropertyExpression response = declared.response();
         return response == null
                 ? new Sides(resolve(declared.formula()), premise(declared.formula()), null)
-                : new Sides(side(declared.formula()), StateFormula.truth(), side(response));
+                : new Sides(side(declared.formula()), StateFormula.truth(), response(response));
     }
 
     private StateFormula premise(PropertyExpression formula) {
@@ -80,6 +80,18 @@ interface PropertyNames {
                         && inner.operator() == Operator.IMPLIES
                 ? resolve(inner.parts().getFirst())
                 : StateFormula.truth();
+    }
+
+    /** A wait for a state needs no excuse of its own: it is one for either. */
+    private StateFormula response(PropertyExpression written) {
+        StateFormula response = side(written.withoutExcuse());
+        StateFormula excuse = written.excuse().map(this::resolve).orElse(null);
+        if (excuse == null) {
+            return response;
+        }
+        return response instanceof StateFormula.Fires steps
+                ? new StateFormula.FiresUnless(steps, (StateFormula.Marking) excuse)
+                : StateFormula.or(List.of(response, excuse));
     }
 
     default StateFormula side(PropertyExpression side) {
@@ -104,6 +116,7 @@ interface PropertyNames {
             case AND -> StateFormula.and(operands);
             case OR -> StateFormula.or(operands);
             case IMPLIES -> StateFormula.or(List.of(StateFormula.not(operands.getFirst()), operands.getLast()));
+            case UNLESS -> throw new IllegalArgumentException("an excuse follows only a response");
             case EX -> new StateFormula.ExistsNext(operands.getFirst());
             case AX -> StateFormula.allNext(operands.getFirst());
             case EF -> StateFormula.existsFinally(operands.getFirst());

@@ -73,11 +73,7 @@ def drops_invariant(model: Model, name: str) -> bool:
 
 def losing_by_keep_all(graph: Graph) -> Iterator[str]:
     for rule in (rule for rule in graph.model.switches if rule.keep_all):
-        old, new = (graph.nets[name].top.instances for name in (rule.source, rule.target))
-        if any(
-            new[name].module == old[name].module and new[name] != old[name]
-            for name in away_at(graph, rule) & new.keys()
-        ):
+        if away_at(graph, rule) & set(graph.namesakes(rule)) - set(graph.keepable(rule)):
             yield rule.source
 
 

@@ -32,6 +32,7 @@ class Graph:
         self.states: list[State] = []
         self.numbers: dict[State, int] = {}
         self.edges: list[list[Edge]] = []
+        self.kept_places: dict[int, dict[str, bool]] = {}
         self.at_rest: set[int] = set()
         self.urgent: set[int] = set()
         # The states in which time can pass, or all clocks have stopped.
@@ -78,10 +79,43 @@ class Graph:
 
     def kept(self, rule: Switch) -> dict[str, bool]:
         """Returns the places that a switch keeps, each with whether it keeps the clock too."""
+        if id(rule) not in self.kept_places:
+            self.kept_places[id(rule)] = self.find_kept(rule)
+        return self.kept_places[id(rule)]
+
+    def find_kept(self, rule: Switch) -> dict[str, bool]:
         source, target = self.nets[rule.source], self.nets[rule.target]
-        same = [name for name, part in source.top.instances.items() if target.top.instances.get(name) == part]
-        tops = {place: place.partition(".")[0] for place in source.declared}
-        return {place: top in same for place, top in tops.items() if top in (same if rule.keep_all else rule.keep)}
+        names = self.keepable(rule) if rule.keep_all else rule.keep
+        return {
+            place: source.intervals(place) == target.intervals(place) if rule.by_clock else self.is_alike(rule, name)
+            for name in names
+            for place in source.declared
+            if place.startswith(name + ".")
+        }
+
+    def namesakes(self, rule: Switch) -> list[str]:
+        """Returns the instances that have the same module on both sides of a switch."""
+        old, new = self.nets[rule.source].top.instances, self.nets[rule.target].top.instances
+        return [name for name, part in old.items() if name in new and part.has_module_of(new[name])]
+
+    def keepable(self, rule: Switch) -> list[str]:
+        """Returns the instances that a switch would keep with `keep all`."""
+        old, new = self.nets[rule.source], self.nets[rule.target]
+        return [
+            name
+            for name in self.namesakes(rule)
+            if (old.untimed(name) == new.untimed(name) if rule.by_clock else self.is_alike(rule, name))
+        ]
+
+    def is_alike(self, rule: Switch, name: str) -> bool:
+        old, new = self.nets[rule.source], self.nets[rule.target]
+        first, second = old.top.instances[name], new.top.instances[name]
+        places = [place for place in old.declared if place.startswith(name + ".")]
+        return (
+            (first.delay, first.arguments) == (second.delay, second.arguments)
+            and old.untimed(name) == new.untimed(name)
+            and all(old.intervals(place) == new.intervals(place) for place in places)
+        )
 
     def enter(self, rule: Switch, state: State) -> State:
         index, target, kept = self.nets[rule.source].index, self.nets[rule.target], self.kept(rule)

@@ -30,6 +30,8 @@ class Transition:
     on: list[str] = field(default_factory=list)
     on_all: bool = False
     anytime: bool = False
+    # Where it stands in the text, if the model was read from one.
+    position: int | None = None
 
 
 @dataclass
@@ -41,15 +43,22 @@ class Property:
     response: Formula | None = None
     after: int | None = None
     within: int | None = None
+    unless: Formula | None = None
 
     def paths(self) -> set[str]:
-        return paths(self.first) | paths(self.response)
+        return paths(self.first) | paths(self.response) | paths(self.unless)
 
 
 @dataclass
 class Instance:
     module: str
     delay: int
+    # In a model that was read, `module` is its own copy. These are the module with its sizes, and the arguments, as written.
+    written_module: str | None = None
+    arguments: tuple[int, ...] = ()
+
+    def has_module_of(self, other: Instance) -> bool:
+        return (self.written_module or self.module) == (other.written_module or other.module)
 
 
 @dataclass
@@ -69,6 +78,7 @@ class Block:
     properties: list[Property] = field(default_factory=list)
     # Pairs of "fair" or "rare", and a transition's path.
     fairness: list[tuple[str, str]] = field(default_factory=list)
+    may_never_fire: list[str] = field(default_factory=list)
     extends: str | None = None
     removed_properties: list[str] = field(default_factory=list)
     removed_invariants: list[str] = field(default_factory=list)
@@ -84,6 +94,9 @@ class Switch:
     urgent: bool = False
     keep: list[str] = field(default_factory=list)
     keep_all: bool = False
+    # `restarting changed clocks`
+    by_clock: bool = False
+    name: str | None = None
 
 
 @dataclass

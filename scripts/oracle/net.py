@@ -67,8 +67,9 @@ class Net:
             for claim in block.properties:
                 if (prefix + claim.name, self.name) not in self.model.allowed:
                     first, response = prefixed(prefix, claim.first, hiding), prefixed(prefix, claim.response, hiding)
-                    self.properties[prefix + claim.name] = replace(claim, first=first, response=response)
-                    sides = (prefixed("", side, constants) for side in (claim.first, claim.response) if side)
+                    excuse = prefixed(prefix, claim.unless, hiding)
+                    self.properties[prefix + claim.name] = replace(claim, first=first, response=response, unless=excuse)
+                    sides = (prefixed("", s, constants) for s in (claim.first, claim.response, claim.unless) if s)
                     self.texts[prefix + claim.name] = tuple(map(unordered, sides))
             self.fairness.update((kind, prefix + path) for kind, path in block.fairness)
             self.connections += [(prefix + source, prefix + target) for source, target in block.connections]
@@ -77,6 +78,24 @@ class Net:
                 self.events[target].append(source)
             else:
                 self.conditions[target] = "name", source
+
+    def intervals(self, place: str) -> list[tuple[int, int | None]]:
+        return [
+            (arc.earliest, arc.latest) for rule in self.transitions.values() for arc in rule.takes if arc.place == place
+        ]
+
+    def untimed(self, instance: str) -> list:
+        """Returns all that a top-level instance says, but for its intervals and properties."""
+        parts = self.model.walk(self.model.modules[self.top.instances[instance].module])
+        return [
+            (
+                block.places,
+                block.condition_outputs,
+                block.invariants,
+                [(rule.guard, [arc.weight for arc in rule.takes + rule.puts]) for rule in block.transitions],
+            )
+            for _, block, _ in parts
+        ]
 
     def drivers(self, path: str) -> Step:
         if path in self.transitions:

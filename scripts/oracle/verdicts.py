@@ -9,7 +9,7 @@ from .ctl import View
 from .graph import Graph
 from .model import Formula, Model, Property
 from .waits import Waits
-from .warnings import KINDS, warnings
+from .warnings import KINDS, TEXT_KINDS, warnings
 
 # Keyed by the subject and what is said of it, such as ("a.cycle in C0", "least"). A fact that is None is left out.
 Facts = dict
@@ -94,14 +94,14 @@ def reported(result: dict) -> Facts:
     subjects.update({entry["name"]: {"holds": "undecided"} for entry in result.get("undecided", [])})
     for entry in result["properties"]:
         name = entry["name"]
-        if name in KINDS:
+        if name in KINDS + TEXT_KINDS:
             subjects[name] = entry
         elif not (name in built_in.NAMES and entry["holds"]):
             for each in [entry, *entry.get("further", [])]:
                 subjects[title(name, each.get("configuration"))] = each
     for warning in result["warnings"]:
         kind = warning["kind"].lower()
-        for subject in warning["subjects"] if kind in KINDS else []:
+        for subject in warning["subjects"] if kind in KINDS + TEXT_KINDS else []:
             subjects[f"{kind} {subject.get('name') or subject['configuration']}"] = {"warned": True}
     return facts(subjects)
 

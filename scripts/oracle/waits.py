@@ -52,6 +52,9 @@ class Waits:
         answered = set().union(
             *(View(graph, where).satisfying(own.response) for where, own in readings.items() if not on_step)
         )
+        answered = answered.union(
+            *(View(graph, where).satisfying(own.unless) for where, own in readings.items() if own.unless)
+        )
         starts, own_response = self.beginnings(View(graph, configuration))
         self.at_once = own_response or bool(starts & answered)
         self.starts = starts - answered

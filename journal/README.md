@@ -164,6 +164,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Tests of known issues, and three loosened assertions](strict-tests.md)
 - [Making the manual true](making-the-manual-true.md)
 - [Checks of changed tests](changed-tests.md)
+- [Writing a line without a generator](shorter-language.md)
 - [Starting the JVM](starting-the-jvm.md)
 - [Small misreads of the surroundings](small-misreads.md)
 - [Secrets in the wrong place](misplaced-secrets.md)

@@ -1,8 +1,8 @@
 package org.reachline.model;
 
-import java.util.Optional;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** A question about the graph that is reachable from a model's initial state. */

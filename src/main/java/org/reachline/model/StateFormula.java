@@ -49,7 +49,9 @@ public sealed interface StateFormula {
 
     /** Joins the operands that speak only of the marking, since they need but one set between them. */
     static StateFormula and(List<StateFormula> operands) {
-        checkArgument(operands.stream().noneMatch(FiresUnless.class::isInstance), "a response with an excuse is no set of states");
+        checkArgument(
+                operands.stream().noneMatch(FiresUnless.class::isInstance),
+                "a response with an excuse is no set of states");
         List<Marking> markings = operands.stream()
                 .filter(Marking.class::isInstance)
                 .map(Marking.class::cast)
@@ -113,7 +115,8 @@ public sealed interface StateFormula {
                 new Marking(configurations.stream().map(marking.formulas()::get).toList());
             case Fires fires -> fires.select(configurations);
             case FiresUnless either ->
-                new FiresUnless(either.steps().select(configurations), (Marking) either.excuse().select(configurations));
+                new FiresUnless(either.steps().select(configurations), (Marking)
+                        either.excuse().select(configurations));
             case Deadlock _ -> this;
             case Not not -> new Not(not.operand().select(configurations));
             case And and ->

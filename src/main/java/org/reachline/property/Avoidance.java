@@ -38,12 +38,7 @@ final class Avoidance {
     private int onForcedPath = UNKNOWN;
 
     Avoidance(
-            FormulaSets formulas,
-            ReachableSets sets,
-            Trigger trigger,
-            Claim.LeadsTo claim,
-            WaitMoves wait,
-            int among) {
+            FormulaSets formulas, ReachableSets sets, Trigger trigger, Claim.LeadsTo claim, WaitMoves wait, int among) {
         this.formulas = formulas;
         this.sets = sets;
         response = claim.response();

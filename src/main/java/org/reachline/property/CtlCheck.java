@@ -144,7 +144,8 @@ public final class CtlCheck {
     /** Whether a path may be a part of the reason why a formula has this value. */
     public static boolean hasPath(StateFormula formula, boolean value) {
         return switch (formula) {
-            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.FiresUnless _, StateFormula.Deadlock _ -> false;
+            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.FiresUnless _, StateFormula.Deadlock _ ->
+                false;
             case StateFormula.Not not -> hasPath(not.operand(), !value);
             case StateFormula.And and -> and.operands().stream().anyMatch(operand -> hasPath(operand, value));
             case StateFormula.ExistsNext _, StateFormula.ExistsUntil _ -> value;

@@ -52,7 +52,9 @@ final class FormulaSets {
 
     /** Returns the states in which a wait for a response goes on. */
     int lackingResponse(Claim.LeadsTo claim) {
-        return claim.endingStates().map(ending -> complement(satisfying(ending))).orElse(states);
+        return claim.endingStates()
+                .map(ending -> complement(satisfying(ending)))
+                .orElse(states);
     }
 
     /** Returns some of a set's states that satisfy a formula, if any do. One state in which a formula about paths fails is found sooner than all. */
@@ -88,7 +90,8 @@ final class FormulaSets {
         return switch (formula) {
             case StateFormula.Marking marking -> algebra.intersection(states, algebra.where(marking));
             case StateFormula.Fires fires -> algebra.firing(fires.onlyIn(scope::covers));
-            case StateFormula.FiresUnless either -> algebra.union(satisfying(either.steps()), satisfying(either.excuse()));
+            case StateFormula.FiresUnless either ->
+                algebra.union(satisfying(either.steps()), satisfying(either.excuse()));
             case StateFormula.Deadlock _ -> withoutMoves();
             case StateFormula.Not not -> complement(satisfying(not.operand()));
             case StateFormula.And and -> {

@@ -44,7 +44,9 @@ final class UnansweredTrace {
             begun = new BitSet();
             trace.whereMove(wait.beginning()::takes).stream().forEach(position -> begun.set(position + 1));
         }
-        waiting = claim.endingStates().map(ending -> possible.apply(ending, false)).orElseGet(() -> trace.where(_ -> true));
+        waiting = claim.endingStates()
+                .map(ending -> possible.apply(ending, false))
+                .orElseGet(() -> trace.where(_ -> true));
         continuing = trace.whereMove(wait.moves()::takes);
     }
 
@@ -89,7 +91,8 @@ final class UnansweredTrace {
                 && !trace.whereMove(wait.answeredAtOnce()::takes).isEmpty()) {
             return true;
         }
-        BitSet answered = claim.endingStates().map(ending -> possible.apply(ending, true)).orElseGet(BitSet::new);
+        BitSet answered =
+                claim.endingStates().map(ending -> possible.apply(ending, true)).orElseGet(BitSet::new);
         // The time up to the response, which counts no further than the least time.
         long waits = claim.least();
         for (int position = last; position >= 0; position--) {

@@ -105,7 +105,9 @@ final class WalkTargets {
         switch (claim) {
             case Claim.LeadsTo leads -> {
                 if (Stream.of(leads.trigger(), leads.response())
-                        .allMatch(side -> side instanceof StateFormula.Fires || side instanceof StateFormula.FiresUnless || isPlain(side))) {
+                        .allMatch(side -> side instanceof StateFormula.Fires
+                                || side instanceof StateFormula.FiresUnless
+                                || isPlain(side))) {
                     addWhereJudged(waits, claim, number);
                 }
             }

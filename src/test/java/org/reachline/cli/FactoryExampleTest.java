@@ -1,15 +1,16 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.nio.file.Files;
+
+import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
-import com.google.common.base.Splitter;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
@@ -23,7 +24,8 @@ final class FactoryExampleTest {
     void fortyModesTakeAtMost400LinesAndAFurtherOvenIsOneConstant() {
         Sources sources = Sources.collect(MAIN);
         assertThat(sources.files().values().stream()
-                        .mapToLong(text -> new String(text, StandardCharsets.UTF_8).lines().count())
+                        .mapToLong(text ->
+                                new String(text, StandardCharsets.UTF_8).lines().count())
                         .sum())
                 .isLessThanOrEqualTo(400);
         Model model = ModelReader.read(sources);
@@ -31,14 +33,17 @@ final class FactoryExampleTest {
         assertThat(model.switches()).hasSize(108);
         Model larger = ModelReader.read(sources.withConstants(Map.of("OVENS", 4)));
         assertThat(larger.configurations()).hasSize(50);
-        assertThat(larger.configurations().getFirst().places()).anyMatch(place -> place.name().equals("oven[4].ctl.baking"));
+        assertThat(larger.configurations().getFirst().places())
+                .anyMatch(place -> place.name().equals("oven[4].ctl.baking"));
     }
 
     @Test
     void theCommandOfItsPageGivesTheCountsAndTimesOfTheSmallLine(@TempDir Path data) throws IOException {
         String page = Files.readString(MAIN.resolveSibling("README.md"));
-        String command = page.substring(page.indexOf("reachline check") + "reachline".length(), page.lastIndexOf("```"));
-        List<Object> arguments = new ArrayList<>(Splitter.onPattern("[\\s\\\\]+").omitEmptyStrings().splitToList(command));
+        String command =
+                page.substring(page.indexOf("reachline check") + "reachline".length(), page.lastIndexOf("```"));
+        List<Object> arguments = new ArrayList<>(
+                Splitter.onPattern("[\\s\\\\]+").omitEmptyStrings().splitToList(command));
         arguments.addAll(List.of("--data", data));
         assertThat(CommandRun.of(arguments.toArray()).expect(0).out())
                 .contains("1,133,164 states, 4,037,054 edges")

@@ -82,7 +82,9 @@ final class PropertyObligations {
      */
     private void addTopLevel(Property property, List<OutputReading> outputs) {
         List<Boolean> stepSides = property.claim() instanceof Claim.LeadsTo leads
-                ? List.of(leads.trigger() instanceof StateFormula.Fires, leads.endingSteps().isPresent())
+                ? List.of(
+                        leads.trigger() instanceof StateFormula.Fires,
+                        leads.endingSteps().isPresent())
                 : List.of();
         HashCode text = digest(property.spelling() + stepSides);
         add(Kind.PROPERTY, property, text, boundsOf(property.claim()), Obligation.EVERYWHERE, List.of());

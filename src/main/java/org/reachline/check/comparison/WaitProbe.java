@@ -119,7 +119,8 @@ final class WaitProbe {
     private StateFormula falseInSinks(StateFormula side) {
         StateFormula everywhere = side.select(sources);
         if (everywhere instanceof StateFormula.FiresUnless either) {
-            return new StateFormula.FiresUnless(either.steps().onlyIn(this::isOriginal), (StateFormula.Marking) falseInSinks(((StateFormula.FiresUnless) side).excuse()));
+            return new StateFormula.FiresUnless(either.steps().onlyIn(this::isOriginal), (StateFormula.Marking)
+                    falseInSinks(((StateFormula.FiresUnless) side).excuse()));
         }
         return everywhere instanceof StateFormula.Fires steps
                 ? steps.onlyIn(this::isOriginal)

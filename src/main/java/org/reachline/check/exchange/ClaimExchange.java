@@ -55,7 +55,10 @@ public final class ClaimExchange {
     }
 
     public static boolean canJudge(Claim claim) {
-        return !claim.scope().isLocal() && (claim instanceof Claim.Holds || (claim instanceof Claim.LeadsTo leads && !(leads.response() instanceof StateFormula.FiresUnless)));
+        return !claim.scope().isLocal()
+                && (claim instanceof Claim.Holds
+                        || (claim instanceof Claim.LeadsTo leads
+                                && !(leads.response() instanceof StateFormula.FiresUnless)));
     }
 
     /** Returns what will be asked if all goes well. A task answers these while it has its graph in memory. */

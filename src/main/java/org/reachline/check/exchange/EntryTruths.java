@@ -105,7 +105,8 @@ final class EntryTruths {
                 StateFormula.Fires own = steps.select(region.configurations());
                 yield own.isEmpty() ? Folding.FALSE : own;
             }
-            case StateFormula.FiresUnless _ -> throw new IllegalArgumentException("a wait with an excuse is not exchanged");
+            case StateFormula.FiresUnless _ ->
+                throw new IllegalArgumentException("a wait with an excuse is not exchanged");
             case StateFormula.Deadlock _ -> Folding.and(formula, StateFormula.not(region.opening(model, _ -> true)));
             case StateFormula.Not not -> StateFormula.not(fold(not.operand(), region, !hoped));
             case StateFormula.And and ->

@@ -153,7 +153,8 @@ public record QuestionSetting(TaskRegion region, List<Integer> starts, List<Long
                     case StateFormula.Marking marking ->
                         new StateFormula.Marking(padded(marking.formulas(), Formula.always()));
                     case StateFormula.Fires steps -> extend(steps, List.of());
-                    case StateFormula.FiresUnless _ -> throw new IllegalArgumentException("a wait with an excuse is not exchanged");
+                    case StateFormula.FiresUnless _ ->
+                        throw new IllegalArgumentException("a wait with an excuse is not exchanged");
                     case StateFormula.Deadlock _ -> formula;
                     case StateFormula.Not not -> new StateFormula.Not(extend(not.operand()));
                     case StateFormula.And and ->

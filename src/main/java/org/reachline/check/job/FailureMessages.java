@@ -61,7 +61,8 @@ record FailureMessages(
         BigInteger value = verdict.value();
         Response response = value == null ? response(leads) : Response.COMES;
         if (response == Response.NEED_NOT_COME) {
-            StateFormula awaited = leads.response() instanceof StateFormula.FiresUnless either ? either.steps() : leads.response();
+            StateFormula awaited =
+                    leads.response() instanceof StateFormula.FiresUnless either ? either.steps() : leads.response();
             return "the response need not come at all" + advice(awaited).orElseGet(() -> causes(awaited));
         }
         if (!measured) {

@@ -62,7 +62,8 @@ final class ClaimFormat {
                         order,
                         out,
                         (own, net) -> out.writeList(TaskWriter.sorted(own, net.transitions())));
-            case StateFormula.FiresUnless either -> write(Kind.FIRES_UNLESS, List.of(either.steps(), either.excuse()), order, out);
+            case StateFormula.FiresUnless either ->
+                write(Kind.FIRES_UNLESS, List.of(either.steps(), either.excuse()), order, out);
             case StateFormula.Deadlock _ -> write(Kind.DEADLOCK, List.of(), order, out);
             case StateFormula.Not not -> write(Kind.NOT, List.of(not.operand()), order, out);
             case StateFormula.And and ->
@@ -85,7 +86,9 @@ final class ClaimFormat {
         }
         List<StateFormula> operands = in.readList(() -> readFormula(in));
         return switch (kind) {
-            case FIRES_UNLESS -> new StateFormula.FiresUnless((StateFormula.Fires) operands.getFirst(), (StateFormula.Marking) operands.getLast());
+            case FIRES_UNLESS ->
+                new StateFormula.FiresUnless(
+                        (StateFormula.Fires) operands.getFirst(), (StateFormula.Marking) operands.getLast());
             case DEADLOCK -> new StateFormula.Deadlock();
             case NOT -> new StateFormula.Not(operands.getFirst());
             case AND -> new StateFormula.And(operands);

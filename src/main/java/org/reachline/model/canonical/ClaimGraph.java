@@ -85,7 +85,8 @@ final class ClaimGraph {
                                 .get(net)
                                 .forEach(
                                         own -> graph.addEdge(part, nets.get(net).transition(own), Role.PART.hash())));
-            case StateFormula.FiresUnless either -> inOrder(vertex(Kind.FIRES_UNLESS, 0), either.steps(), either.excuse());
+            case StateFormula.FiresUnless either ->
+                inOrder(vertex(Kind.FIRES_UNLESS, 0), either.steps(), either.excuse());
             case StateFormula.Deadlock _ -> vertex(Kind.DEADLOCK, 0);
             case StateFormula.Not not -> inOrder(vertex(Kind.NOT, 0), not.operand());
             case StateFormula.And and -> {

@@ -99,7 +99,10 @@ public final class Rewording {
             case VACUOUS_PROPERTY ->
                 subjects.stream().map(subject -> Warnings.vacuousWarning(property(subject), List.of(subject)));
             case ABSENT_PLACE -> subjects.stream().flatMap(this::absentPlace);
-            case ANSWERS_ITSELF -> subjects.stream().flatMap(subject -> SelfAnswers.of(parsed.model(), properties.get(subject.name()), _ -> true).stream());
+            case ANSWERS_ITSELF ->
+                subjects.stream()
+                        .flatMap(subject ->
+                                SelfAnswers.of(parsed.model(), properties.get(subject.name()), _ -> true).stream());
             case ZERO_TIME_CYCLE, TIME_LOCK_UNDECIDED ->
                 subjects.isEmpty() ? Stream.empty() : Stream.of(inConfigurations(warning, subjects));
         };

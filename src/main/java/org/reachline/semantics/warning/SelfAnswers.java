@@ -1,13 +1,13 @@
 package org.reachline.semantics.warning;
 
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -28,7 +28,8 @@ final class SelfAnswers {
                     && property.claim() instanceof Claim.LeadsTo leads
                     && leads.trigger() instanceof Fires triggers) {
                 leads.endingSteps()
-                        .flatMap(responses -> IntStream.range(0, model.configurations().size())
+                        .flatMap(responses -> IntStream.range(
+                                        0, model.configurations().size())
                                 .filter(index -> leads.scope().judges(index) && configurations.test(index))
                                 .boxed()
                                 .flatMap(index -> onBothSides(model, index, triggers, responses))
@@ -46,7 +47,11 @@ final class SelfAnswers {
                 ? Stream.empty()
                 : beginning.stream()
                         .filter(ending::contains)
-                        .map(index -> model.configurations().get(configuration).transitions().get(index).name());
+                        .map(index -> model.configurations()
+                                .get(configuration)
+                                .transitions()
+                                .get(index)
+                                .name());
     }
 
     private static Warning warning(Property property, String transition) {

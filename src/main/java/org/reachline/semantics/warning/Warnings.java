@@ -77,7 +77,10 @@ public final class Warnings {
                                 parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
                         KeepWarnings.of(parsed.model(), notKept),
                         warnings.absentPlaces(parsed.properties()),
-                        SelfAnswers.of(parsed.model(), parsed.properties(), index -> warnings.judges(Kind.ANSWERS_ITSELF, index)),
+                        SelfAnswers.of(
+                                parsed.model(),
+                                parsed.properties(),
+                                index -> warnings.judges(Kind.ANSWERS_ITSELF, index)),
                         warnings.neverEntered(),
                         warnings.neverFired(),
                         warnings.vacuous(parsed.properties(), vacuous),

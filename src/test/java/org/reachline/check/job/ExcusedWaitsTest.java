@@ -1,10 +1,11 @@
 package org.reachline.check.job;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.math.BigInteger;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +37,9 @@ final class ExcusedWaitsTest {
     private Result.Complete check(String text, CheckOptions.Method method) {
         try (LocalChecker checker = new LocalChecker(data.resolve(method.name()), 2, 1 << 28)) {
             return (Result.Complete) checker.check(
-                            "model", () -> ModelReader.parse(Models.sources(text)), new CheckOptions(true, method, 0, 1_000_000, false, 5_000))
+                            "model",
+                            () -> ModelReader.parse(Models.sources(text)),
+                            new CheckOptions(true, method, 0, 1_000_000, false, 5_000))
                     .result()
                     .join();
         }
@@ -55,12 +58,16 @@ final class ExcusedWaitsTest {
     void aStateWithTheExcuseEndsAWait(String claim, boolean holds, BigInteger value) {
         String property = "property takt : " + claim;
         for (CheckOptions.Method method : List.of(CheckOptions.Method.EXPLORE, CheckOptions.Method.COMPOSE)) {
-            List<PropertyResult> results = check(LINE.replace("LOCAL", property) + property, method).properties();
-            assertThat(results).filteredOn(result -> result.name().equals("takt")).hasSize(3).allSatisfy(result -> {
-                assertThat(result.holds()).isEqualTo(holds);
-                assertThat(result.value()).isEqualTo(value);
-                assertThat(result.counterexample() == null).isEqualTo(holds);
-            });
+            List<PropertyResult> results =
+                    check(LINE.replace("LOCAL", property) + property, method).properties();
+            assertThat(results)
+                    .filteredOn(result -> result.name().equals("takt"))
+                    .hasSize(3)
+                    .allSatisfy(result -> {
+                        assertThat(result.holds()).isEqualTo(holds);
+                        assertThat(result.value()).isEqualTo(value);
+                        assertThat(result.counterexample() == null).isEqualTo(holds);
+                    });
         }
     }
 
@@ -85,7 +92,8 @@ final class ExcusedWaitsTest {
             press.moved leads to press.leave  allow answers_itself  | false
             """)
     void aTransitionOnBothSidesIsWarnedOfUnlessTheyMeasureACycle(String claim, boolean warns) {
-        assertThat(check(LINE.replace("LOCAL", "") + "property p : " + claim, CheckOptions.Method.AUTO).warnings())
+        assertThat(check(LINE.replace("LOCAL", "") + "property p : " + claim, CheckOptions.Method.AUTO)
+                        .warnings())
                 .filteredOn(warning -> warning.kind() == Warning.Kind.ANSWERS_ITSELF)
                 .hasSize(warns ? 1 : 0);
     }

@@ -98,7 +98,8 @@ public final class PropertyParser {
     private Template<PropertyExpression> excused(Template<PropertyExpression> response, boolean hasLeast) {
         Location word = tokens.take().location();
         if (hasLeast) {
-            throw new ModelException(word, "'unless' does not go with 'after'; give the least time a property of its own");
+            throw new ModelException(
+                    word, "'unless' does not go with 'after'; give the least time a property of its own");
         }
         Template<PropertyExpression> excuse = implication(0);
         if (tokens.at("within") || tokens.at("after")) {
@@ -107,7 +108,9 @@ public final class PropertyParser {
         return scope -> {
             PropertyExpression condition = unbracketed(excuse.in(scope));
             if (!isAboutMarking(condition)) {
-                throw new ModelException(scope.locate(word), "'unless' is followed by a condition on places and modes, without paths or 'deadlock'");
+                throw new ModelException(
+                        scope.locate(word),
+                        "'unless' is followed by a condition on places and modes, without paths or 'deadlock'");
             }
             return new Applied(Operator.UNLESS, List.of(response.in(scope), condition));
         };

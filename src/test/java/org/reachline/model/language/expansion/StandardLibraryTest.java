@@ -1,6 +1,7 @@
 package org.reachline.model.language.expansion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,13 +66,18 @@ final class StandardLibraryTest {
 
     @Test
     void aWatchdogIsSilentUnlessItCanTrip() {
-        assertThat(((Result.Complete) check("Watchdog(6)", "busy", "")).warnings()).isEmpty();
-        assertThat(Findings.of(check("Watchdog(5)", "busy", ""))).map(Finding::rule).containsExactly("it.never_trips");
+        assertThat(((Result.Complete) check("Watchdog(6)", "busy", "")).warnings())
+                .isEmpty();
+        assertThat(Findings.of(check("Watchdog(5)", "busy", "")))
+                .map(Finding::rule)
+                .containsExactly("it.never_trips");
     }
 
     @Test
     void aPartThatIsTakenTooEarlyIsALostEvent() {
-        assertThat(Findings.of(check("Conveyor(3, 2, 2)", "put", ""))).map(Finding::rule).contains("no_event_lost");
+        assertThat(Findings.of(check("Conveyor(3, 2, 2)", "put", "")))
+                .map(Finding::rule)
+                .contains("no_event_lost");
     }
 
     @Test

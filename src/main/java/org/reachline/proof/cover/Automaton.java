@@ -1,0 +1,32 @@
+package org.reachline.proof.cover;
+
+import java.util.BitSet;
+import java.util.List;
+import org.reachline.proof.cover.CoverTransition.Start;
+
+/**
+ * All that a station can show to the rest of the line, as an automaton with one clock, which runs from its last visible step. A step is
+ * visible if it changes a fact or has a signal. Each run of the station is one of the automaton.
+ *
+ * @param phases for each, the facts that hold in it. Several may have the same, since a phase also tells the last visible step's label.
+ * @param modes one for each mode of the station's cover
+ */
+public record Automaton(List<BitSet> phases, List<Part> modes) {
+    /** Stands for a time that has no bound. */
+    public static final int UNBOUNDED = OpenZones.INFINITE;
+
+    /** The cap of a phase that the station is never in. */
+    public static final int ABSENT = -1;
+
+    /**
+     * @param declared the phase of the mode's declared marking
+     * @param caps by phase, the clock's greatest value
+     */
+    public record Part(int declared, List<Integer> caps, List<Arc> arcs) {}
+
+    /** Some visible steps, which come while the clock is from {@code earliest} to {@code latest}. */
+    public record Arc(int source, int target, Label label, int earliest, int latest) {}
+
+    /** How a step starts within the station, and all signals that it has. */
+    public record Label(Start start, BitSet signals) {}
+}

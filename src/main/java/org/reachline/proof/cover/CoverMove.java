@@ -1,0 +1,48 @@
+package org.reachline.proof.cover;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.reachline.proof.cover.CoverTransition.Start;
+
+/**
+ * A step or a switch of one mode, which many markings share.
+ *
+ * @param id its index among all moves of the search
+ * @param windows a place, its clock's lowest and its highest value, for each bound under which it is a move
+ * @param restarts the places whose clocks it sets to 0
+ * @param keptBits the bits of a packed marking that it keeps
+ * @param addend what it then adds to the packed marking
+ * @param gains a place and a number of tokens, for each place that it leaves fuller
+ * @param signals the {@link CoverMode#signals} that it has
+ * @param assumedPorts the ports with an assumption whose events it sends
+ * @param matches whether the edges of the interfaces take just the events that it sends. No real step is like one that does not.
+ * @param natural whether it starts with one real transition that falls due
+ * @param ownStart how it starts if outer transitions are left aside
+ * @param option is equal for all moves that start with one real transition that has no window, and {@link CoverTransition#NO_OPTION}
+ *     for a move that starts otherwise
+ * @param group is equal for moves among which a path may choose: where one of them is real, so are all
+ * @param change is null for a step
+ */
+record CoverMove(
+        int id,
+        int[] windows,
+        BitSet restarts,
+        long[] keptBits,
+        long[] addend,
+        int[] gains,
+        BitSet signals,
+        int[] assumedPorts,
+        boolean matches,
+        boolean natural,
+        Start ownStart,
+        int option,
+        int group,
+        @Nullable CoverSwitch change) {
+    boolean isExit() {
+        return change != null && change.target() == CoverSwitch.EXIT;
+    }
+
+    boolean has(int signal) {
+        return signal >= 0 && signals.get(signal);
+    }
+}

@@ -1,0 +1,181 @@
+package org.reachline.proof.cover;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.reachline.model.ordering.StrongParts;
+import org.reachline.proof.cover.PathFormula.FairSignals;
+
+/**
+ * Finds the markings of a cover from which a real path may stay among some markings and edges for ever, while time diverges and
+ * {@code fair} and {@code rare} are kept. A path that ends at rest is one that stays in its last marking.
+ *
+ * <p>Such a path ends up in one strongly connected part. From each part it removes what no such path can meet infinitely often, and looks
+ * again at the rest. Use once, on one thread.
+ */
+final class EndlessPaths {
+    private final Arena arena;
+    private final MarkingGraph graph;
+    private final FairSignals fairness;
+    /** The edges that a path may take infinitely often. */
+    private final BitSet recurring = new BitSet();
+
+    private EndlessPaths(Arena arena, FairSignals fairness) {
+        this.arena = arena;
+        this.fairness = fairness;
+        graph = arena.graph;
+    }
+
+    /**
+     * @param instant the edges that may repeat for ever in no time, other than steps
+     * @param ends markings in which a path may end though time cannot pass
+     */
+    static BitSet from(
+            Arena arena, BitSet among, IntPredicate edges, IntPredicate instant, BitSet ends, FairSignals fairness) {
+        EndlessPaths paths = new EndlessPaths(arena, fairness);
+        among.stream().forEach(marking -> paths.addEdges(marking, edges));
+        BitSet endless = paths.cyclesOf(among, instant);
+        endless.or(paths.divergentParts(among));
+        endless.or(ends);
+        endless.and(among);
+        return arena.reaching(endless, among, edges);
+    }
+
+    private void addEdges(int marking, IntPredicate edges) {
+        for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
+            CoverMove move = graph.move(edge);
+            if (arena.isTaken(edge)
+                    && edges.test(edge)
+                    && fairness.rare().stream().noneMatch(move::has)) {
+                recurring.set(edge);
+            }
+        }
+    }
+
+    private BitSet cyclesOf(BitSet among, IntPredicate edges) {
+        BitSet onCycles = new BitSet();
+        BitSet sources = arena.where(marking -> among.get(marking) && arena.anyEdge(marking, edges));
+        for (Set<Integer> part : partsOf(sources.stream().boxed().toList(), sources::get, edges)) {
+            part.stream()
+                    .filter(marking -> !targetsOf(marking, part::contains, edges).isEmpty())
+                    .forEach(onCycles::set);
+        }
+        return onCycles;
+    }
+
+    private BitSet divergentParts(BitSet among) {
+        BitSet divergent = new BitSet();
+        Deque<Set<Integer>> parts =
+                new ArrayDeque<>(partsOf(among.stream().boxed().toList(), among::get, _ -> true));
+        while (!parts.isEmpty()) {
+            Set<Integer> part = parts.pop();
+            arena.search.spend(4L * part.size());
+            IntArrayList inner = innerEdges(part);
+            List<Integer> missed = fairness.fair().stream()
+                    .filter(signal ->
+                            inner.intStream().noneMatch(edge -> graph.move(edge).has(signal)))
+                    .toList();
+            BitSet restarted = new BitSet();
+            inner.forEach(edge -> restarted.or(graph.move(edge).restarts()));
+            Set<Integer> rest = Set.copyOf(part.stream()
+                    .filter(marking -> !outrunsBound(marking, restarted) && !surelyCanFire(marking, missed))
+                    .toList());
+            boolean lostEdges = false;
+            for (int marking : rest) {
+                lostEdges |= dropRivalsOf(missed, marking);
+            }
+            if (rest.size() < part.size() || lostEdges) {
+                parts.addAll(partsOf(List.copyOf(rest), rest::contains, _ -> true));
+            } else if (part.stream().anyMatch(marking -> !graph.deadlines(marking).urgent)) {
+                part.forEach(divergent::set);
+            }
+        }
+        return divergent;
+    }
+
+    private IntArrayList innerEdges(Set<Integer> part) {
+        IntArrayList inner = new IntArrayList();
+        for (int marking : part) {
+            for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
+                if (recurring.get(edge) && part.contains(graph.knownTarget(edge))) {
+                    inner.add(edge);
+                }
+            }
+        }
+        return inner;
+    }
+
+    private boolean outrunsBound(int marking, BitSet restarted) {
+        for (int place : graph.deadlines(marking).places) {
+            BitSet bounded = arena.boundedIn.get(place);
+            if (bounded != null && bounded.get(marking) && !restarted.get(place)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether, for one of some signals, some sure option of a marking has a step with it in each of its groups. */
+    private boolean surelyCanFire(int marking, List<Integer> signals) {
+        return signals.stream()
+                .anyMatch(signal -> arena.anyEdge(
+                        marking,
+                        edge -> graph.isSure(edge)
+                                && graph.move(edge).has(signal)
+                                && !arena.anyEdge(
+                                        marking,
+                                        other -> arena.isTaken(other)
+                                                && graph.move(other).option()
+                                                        == graph.move(edge).option()
+                                                && !groupHas(signal, marking, other))));
+    }
+
+    private boolean groupHas(int signal, int marking, int edge) {
+        return arena.anyEdge(
+                marking,
+                other -> arena.isTaken(other)
+                        && graph.move(other).group() == graph.move(edge).group()
+                        && graph.move(other).has(signal));
+    }
+
+    /** Drops each edge of a marking in place of which a step with one of some signals can always be taken. Returns whether there was any. */
+    private boolean dropRivalsOf(List<Integer> signals, int marking) {
+        boolean dropped = false;
+        for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
+            for (int signal : signals) {
+                if (recurring.get(edge) && groupHas(signal, marking, edge)) {
+                    recurring.clear(edge);
+                    dropped = true;
+                }
+            }
+        }
+        return dropped;
+    }
+
+    private List<Set<Integer>> partsOf(List<Integer> markings, IntPredicate among, IntPredicate edges) {
+        arena.search.spend(16L * markings.size());
+        return StrongParts.of(markings, marking -> targetsOf(marking, among, edges), marking -> {
+            IntArrayList sources = new IntArrayList();
+            arena.forEachSource(marking, source -> {
+                if (among.test(source) && targetsOf(source, among, edges).contains((int) marking)) {
+                    sources.add(source);
+                }
+            });
+            return sources;
+        });
+    }
+
+    private IntArrayList targetsOf(int marking, IntPredicate among, IntPredicate edges) {
+        IntArrayList targets = new IntArrayList();
+        for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
+            if (recurring.get(edge) && edges.test(edge) && among.test(graph.knownTarget(edge))) {
+                targets.add(graph.knownTarget(edge));
+            }
+        }
+        return targets;
+    }
+}

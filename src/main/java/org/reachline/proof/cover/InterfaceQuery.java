@@ -1,0 +1,175 @@
+package org.reachline.proof.cover;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.proof.cover.Automaton.Arc;
+import org.reachline.proof.cover.Automaton.Label;
+import org.reachline.proof.cover.CoverTransition.Start;
+
+/**
+ * Asks for the {@link Automaton} of the one station that a cover has exactly, over all the cover's facts and signals.
+ *
+ * <p>A switch that keeps all the station's clocks is not visible. Any other restarts the automaton's clock. It keeps the phase if it
+ * keeps the station's places, and otherwise leads to the target's declared one.
+ *
+ * @param mostPhases the search gives up if there are more
+ */
+public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
+    @Override
+    public Class<Automaton> answerType() {
+        return Automaton.class;
+    }
+
+    @Override
+    public Automaton answer(CoverSearch search) {
+        MarkingGraph graph = search.newGraph(false);
+        Recorder recorder = new Recorder(graph, mostPhases);
+        search.run(graph, recorder);
+        return recorder.automaton();
+    }
+
+    /** The tag is the number of the last visible step's label. */
+    private static final class Recorder implements RunObserver {
+        private static final int NO_LABEL = 0;
+        private static final Comparator<BitSet> BITS = Comparator.comparing(BitSet::toString);
+        private static final Comparator<Label> LABELS =
+                Comparator.comparing(Label::start).thenComparing(Label::signals, BITS);
+        private static final Comparator<Phase> PHASES =
+                Comparator.comparing(Phase::facts, BITS).thenComparing(Phase::last, LABELS);
+
+        private final MarkingGraph graph;
+        private final int mostPhases;
+        private final List<Label> labels = new ArrayList<>(List.of(new Label(Start.SEVERAL, new BitSet())));
+        private final Map<Label, Integer> tags = new HashMap<>();
+        private final Int2IntMap tagsOfMoves = new Int2IntOpenHashMap();
+        private final List<BitSet> factsByMarking = new ArrayList<>();
+
+        /** By mode, the greatest time in each phase, and the least and greatest of each kind of step. */
+        private final List<Map<Phase, Integer>> stays = new ArrayList<>();
+
+        private final List<Map<Passage, int[]>> windows = new ArrayList<>();
+
+        private record Phase(BitSet facts, Label last) {}
+
+        /** Its label is that of its target. */
+        private record Passage(Phase source, Phase target) {}
+
+        Recorder(MarkingGraph graph, int mostPhases) {
+            this.graph = graph;
+            this.mostPhases = mostPhases;
+            tags.put(labels.getFirst(), NO_LABEL);
+            graph.net.modes().forEach(_ -> {
+                stays.add(new HashMap<>());
+                windows.add(new HashMap<>());
+            });
+        }
+
+        private BitSet factsOf(int marking) {
+            while (factsByMarking.size() <= marking) {
+                factsByMarking.add(graph.factsOf(factsByMarking.size()));
+            }
+            return factsByMarking.get(marking);
+        }
+
+        private Phase phaseOf(int marking, int tag) {
+            return new Phase(factsOf(marking), labels.get(tag & ~RESTART));
+        }
+
+        @Override
+        public boolean hasClock(int tag) {
+            return true;
+        }
+
+        @Override
+        public int mostZones(int tag) {
+            return MANY_ZONES;
+        }
+
+        @Override
+        public int tagAfter(int tag, int source, CoverMove move, int target) {
+            CoverSwitch change = move.change();
+            if (change != null) {
+                if (change.kept().isEmpty()) {
+                    return NO_LABEL | RESTART;
+                }
+                return change.kept().equals(change.keptClocks()) ? tag : tag | RESTART;
+            }
+            if (move.signals().isEmpty() && factsOf(source).equals(factsOf(target))) {
+                return tag;
+            }
+            return RESTART | tagsOfMoves.computeIfAbsent(move.id(), _ -> tagOf(move));
+        }
+
+        private int tagOf(CoverMove step) {
+            return tags.computeIfAbsent(new Label(step.ownStart(), step.signals()), label -> {
+                labels.add(label);
+                return labels.size() - 1;
+            });
+        }
+
+        @Override
+        public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
+            if (move.change() == null && (after & RESTART) != 0) {
+                int[] window = windows.get(graph.mode(source))
+                        .computeIfAbsent(
+                                new Passage(phaseOf(source, tag), phaseOf(target, after)),
+                                _ -> new int[] {Automaton.UNBOUNDED, 0});
+                window[0] = Math.min(window[0], OpenZones.lowest(moments, rows - 1));
+                window[1] = Math.max(window[1], boundOf(moments, rows));
+            }
+        }
+
+        @Override
+        public void reached(int tag, int marking, int[] moments, int rows) {
+            Map<Phase, Integer> own = stays.get(graph.mode(marking));
+            own.merge(phaseOf(marking, tag), boundOf(moments, rows), Math::max);
+            if (own.size() > mostPhases) {
+                throw CoverSearch.tooLarge();
+            }
+        }
+
+        private static int boundOf(int[] moments, int rows) {
+            int highest = OpenZones.highest(moments, rows, rows - 1);
+            return highest < CoverNet.LONGEST_TIME ? highest : Automaton.UNBOUNDED;
+        }
+
+        /** Its order does not depend on that of the search, so an edit that changes no phase gives an equal automaton. */
+        Automaton automaton() {
+            List<Phase> declared = IntStream.range(0, stays.size())
+                    .mapToObj(mode -> phaseOf(graph.declared(mode), NO_LABEL))
+                    .toList();
+            List<Phase> all = new ArrayList<>(declared);
+            stays.forEach(own -> all.addAll(own.keySet()));
+            List<Phase> phases = all.stream().distinct().sorted(PHASES).toList();
+            return new Automaton(
+                    phases.stream().map(Phase::facts).toList(),
+                    IntStream.range(0, stays.size())
+                            .mapToObj(mode -> new Automaton.Part(
+                                    phases.indexOf(declared.get(mode)),
+                                    phases.stream()
+                                            .map(phase -> stays.get(mode).getOrDefault(phase, Automaton.ABSENT))
+                                            .toList(),
+                                    arcsOf(mode, phases)))
+                            .toList());
+        }
+
+        private List<Arc> arcsOf(int mode, List<Phase> phases) {
+            return windows.get(mode).entrySet().stream()
+                    .map(entry -> new Arc(
+                            phases.indexOf(entry.getKey().source()),
+                            phases.indexOf(entry.getKey().target()),
+                            entry.getKey().target().last(),
+                            entry.getValue()[0],
+                            entry.getValue()[1]))
+                    .sorted(Comparator.comparingInt(Arc::source).thenComparingInt(Arc::target))
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package org.reachline.proof.cover;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Formula;
+import org.reachline.platform.memory.MemoryAccount;
+
+/**
+ * The markings of a cover that a search has met, numbered from 0, each with the edges that it has for some clock values. An edge's
+ * target is added only when it is asked for. One thread uses it at a time.
+ */
+final class MarkingGraph {
+    /** The target of an edge that has not been followed. */
+    static final int UNKNOWN = -1;
+
+    private static final int FIRST_CAPACITY = 64;
+    private static final int SURE = 1;
+    private static final int BREACH = 2;
+    private static final int FLAG_BITS = 2;
+
+    final CoverNet net;
+
+    private final MemoryAccount memory;
+    private final MarkingFields fields;
+    private final ClockPlaces clocks;
+    private final List<CoverMove> moves = new ArrayList<>();
+    private final @Nullable ModeStepper[] steppers;
+    private final int factCount;
+    private final long[] candidate;
+
+    private int size;
+    private long[] packed;
+    /** An open hash table of the markings' numbers plus 1. */
+    private int[] slots;
+    /** By marking. An impossible one has no deadlines and no edges. */
+    private @Nullable Deadlines[] deadlines = new Deadlines[FIRST_CAPACITY];
+
+    private int[] firstEdges;
+    /** Bit (marking * factCount + fact). */
+    private long[] facts;
+
+    private final BitSet frozen = new BitSet();
+
+    /** By edge, its move's id with the flags below it, and its target. */
+    private int[] labels;
+
+    private int[] targets;
+
+    MarkingGraph(CoverNet net, ClockPlaces clocks, MemoryAccount memory) {
+        this.net = net;
+        this.clocks = clocks;
+        this.memory = memory;
+        fields = new MarkingFields(net);
+        steppers = new ModeStepper[net.modes().size()];
+        factCount = net.modes().getFirst().facts().size();
+        candidate = new long[fields.words];
+        packed = memory.newLongs((long) FIRST_CAPACITY * fields.words);
+        slots = memory.newInts(2 * FIRST_CAPACITY);
+        firstEdges = memory.newInts(FIRST_CAPACITY + 1);
+        facts = memory.newLongs(factCount);
+        labels = memory.newInts(FIRST_CAPACITY);
+        targets = memory.newInts(FIRST_CAPACITY);
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** Returns the declared marking of a mode. */
+    int declared(int mode) {
+        return intern(fields.pack(mode, net.modes().get(mode).tokens(), new BitSet()));
+    }
+
+    int mode(int marking) {
+        return fields.mode(packed, marking * fields.words);
+    }
+
+    boolean isImpossible(int marking) {
+        return deadlines[marking] == null;
+    }
+
+    Deadlines deadlines(int marking) {
+        return requireNonNull(deadlines[marking]);
+    }
+
+    boolean holds(int fact, int marking) {
+        long bit = (long) marking * factCount + fact;
+        return (facts[(int) (bit >>> 6)] >>> bit & 1) != 0;
+    }
+
+    BitSet factsOf(int marking) {
+        BitSet own = new BitSet();
+        IntStream.range(0, factCount).filter(fact -> holds(fact, marking)).forEach(own::set);
+        return own;
+    }
+
+    boolean mayBeFrozen(int marking) {
+        return frozen.get(marking);
+    }
+
+    /** A marking's edges are those from its first one up to the next marking's. Its steps come first, by option and group. */
+    int firstEdge(int marking) {
+        return firstEdges[marking];
+    }
+
+    CoverMove move(int edge) {
+        return moves.get(labels[edge] >>> FLAG_BITS);
+    }
+
+    /** Whether every real state of its source can at once take that switch, or some step of that option. */
+    boolean isSure(int edge) {
+        return (labels[edge] & SURE) != 0;
+    }
+
+    /** Whether it sends an event against an assumption. It then has no target. */
+    boolean isBreach(int edge) {
+        return (labels[edge] & BREACH) != 0;
+    }
+
+    /** Returns the assumptions that an edge breaks. */
+    List<Breach> breachesOf(int source, int edge) {
+        ModeStepper stepper = stepperOf(mode(source));
+        fields.unpack(packed, source * fields.words, stepper.marking);
+        return breaches(move(edge), stepper);
+    }
+
+    private static List<Breach> breaches(CoverMove move, ModeStepper stepper) {
+        List<Breach> breaches = new ArrayList<>(0);
+        for (int port : move.assumedPorts()) {
+            CoverMode.Arrivals assumption =
+                    requireNonNull(stepper.moves.mode.ports().get(port).assumption());
+            BitSet values = assumption.valuesIn(stepper.marking);
+            if (!assumption.allowed().contains(values)) {
+                breaches.add(new Breach(port, values));
+            }
+        }
+        return breaches;
+    }
+
+    int knownTarget(int edge) {
+        return targets[edge];
+    }
+
+    /** Returns where an edge leads that is no exit. */
+    int follow(int source, int edge) {
+        if (targets[edge] == UNKNOWN) {
+            CoverMove move = move(edge);
+            int at = source * fields.words;
+            int[] gains = move.gains();
+            for (int index = 0; index < gains.length; index += 2) {
+                if ((long) fields.tokens(packed, at, gains[index]) + gains[index + 1]
+                        > net.tokenLimits().get(gains[index])) {
+                    throw CoverSearch.tooLarge();
+                }
+            }
+            for (int word = 0; word < candidate.length; word++) {
+                candidate[word] = (packed[at + word] & move.keptBits()[word]) + move.addend()[word];
+            }
+            int target = intern(candidate);
+            targets[edge] = target;
+        }
+        return targets[edge];
+    }
+
+    private int intern(long[] words) {
+        if (size == deadlines.length) {
+            grow();
+        }
+        int slot = slotOf(words, 0);
+        if (slots[slot] == 0) {
+            System.arraycopy(words, 0, packed, size * words.length, words.length);
+            describe(size);
+            slots[slot] = ++size;
+        }
+        return slots[slot] - 1;
+    }
+
+    private int slotOf(long[] words, int at) {
+        int width = fields.words;
+        long hash = 0;
+        for (int word = 0; word < width; word++) {
+            hash = HashCommon.murmurHash3(hash ^ words[at + word]);
+        }
+        int slot = (int) hash & (slots.length - 1);
+        while (slots[slot] != 0
+                && !Arrays.equals(words, at, at + width, packed, (slots[slot] - 1) * width, slots[slot] * width)) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    private void grow() {
+        int capacity = 2 * size;
+        memory.take((long) size * Integer.BYTES);
+        deadlines = Arrays.copyOf(deadlines, capacity);
+        packed = memory.resize(packed, (long) capacity * fields.words);
+        firstEdges = memory.resize(firstEdges, capacity + 1L);
+        facts = memory.resize(facts, 2L * facts.length);
+        memory.free(slots);
+        slots = memory.newInts(2L * capacity);
+        for (int marking = 0; marking < size; marking++) {
+            slots[slotOf(packed, marking * fields.words)] = marking + 1;
+        }
+    }
+
+    private void describe(int marking) {
+        ModeStepper stepper = stepperOf(mode(marking));
+        CoverMode mode = stepper.moves.mode;
+        int[] tokens = stepper.marking;
+        fields.unpack(packed, marking * fields.words, tokens);
+        firstEdges[marking + 1] = firstEdges[marking];
+        if (mode.impossible().holds(tokens)) {
+            return;
+        }
+        long bit = (long) marking * factCount;
+        for (Formula fact : mode.facts()) {
+            facts[(int) (bit >>> 6)] |= fact.holds(tokens) ? 1L << bit : 0;
+            bit++;
+        }
+        if (mode.mayBeFrozen().holds(tokens)) {
+            frozen.set(marking);
+        }
+        for (CoverMove move : stepper.findMoves()) {
+            CoverSwitch change = move.change();
+            if (move.assumedPorts().length > 0 && !breaches(move, stepper).isEmpty()) {
+                addEdge(marking, move, BREACH);
+            } else if (move.matches()) {
+                boolean sure = change == null
+                        ? stepper.moves.isSure(move, tokens)
+                        : change.surelyOpen().holds(tokens);
+                addEdge(marking, move, sure ? SURE : 0);
+            }
+        }
+        deadlines[marking] = stepper.findDeadlines();
+    }
+
+    private void addEdge(int source, CoverMove move, int flags) {
+        int edge = firstEdges[source + 1]++;
+        if (edge == labels.length) {
+            labels = memory.resize(labels, 2L * edge);
+            targets = memory.resize(targets, 2L * edge);
+        }
+        labels[edge] = move.id() << FLAG_BITS | flags;
+        targets[edge] = UNKNOWN;
+    }
+
+    private ModeStepper stepperOf(int mode) {
+        ModeStepper stepper = steppers[mode];
+        if (stepper == null) {
+            stepper = new ModeStepper(net, mode, fields, clocks, moves);
+            steppers[mode] = stepper;
+        }
+        return stepper;
+    }
+}

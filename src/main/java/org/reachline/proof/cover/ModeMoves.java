@@ -1,0 +1,228 @@
+package org.reachline.proof.cover;
+
+import static org.reachline.proof.cover.CoverTransition.NO_OPTION;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.model.Configuration;
+import org.reachline.model.Location;
+import org.reachline.model.Place;
+import org.reachline.model.Transition;
+import org.reachline.model.Transition.Put;
+import org.reachline.model.Transition.Take;
+import org.reachline.proof.cover.CoverTransition.Origin;
+import org.reachline.proof.cover.CoverTransition.Start;
+import org.reachline.semantics.step.ClockGuard;
+import org.reachline.semantics.step.IndexedNet;
+
+/**
+ * Turns one mode of a cover into an ordinary net, and that net's steps into {@link CoverMove}s, each once.
+ *
+ * <p>A forced transition that may stay out of a step competes for the token of a further place with a <i>twin</i>, which does nothing.
+ * Those places and the twins follow the mode's own. One thread uses it at a time.
+ */
+final class ModeMoves {
+    final IndexedNet net;
+    final CoverMode mode;
+
+    private final MarkingFields fields;
+    /** The moves of all modes, by their ids. */
+    private final List<CoverMove> all;
+
+    private final Map<IntArrayList, CoverMove> steps = new HashMap<>();
+    private final Map<List<?>, Integer> groups = new HashMap<>();
+    private final IntArrayList key = new IntArrayList();
+
+    ModeMoves(CoverNet cover, int index, MarkingFields fields, List<CoverMove> all) {
+        this.fields = fields;
+        this.all = all;
+        mode = cover.modes().get(index);
+        net = new IndexedNet(configurationOf(mode), cover.rules());
+    }
+
+    private static Configuration configurationOf(CoverMode mode) {
+        List<Place> places = new ArrayList<>();
+        mode.tokens().forEach(tokens -> places.add(new Place("", tokens)));
+        List<Transition> transitions = new ArrayList<>();
+        List<Transition> twins = new ArrayList<>();
+        for (CoverTransition own : mode.transitions()) {
+            List<Take> takes = new ArrayList<>();
+            List<Put> puts = new ArrayList<>();
+            if (own.mayStayOut()) {
+                takes.add(new Take(places.size(), 1, 0, Take.INFINITY));
+                puts.add(new Put(places.size(), 1));
+                places.add(new Place("", 1));
+                twins.add(transitionOf(own, takes, puts));
+            }
+            takes.addAll(0, own.takes());
+            puts.addAll(own.puts());
+            transitions.add(transitionOf(own, takes, puts));
+        }
+        transitions.addAll(twins);
+        return new Configuration("", places, transitions, List.of(), List.of(), Location.NONE);
+    }
+
+    private static Transition transitionOf(CoverTransition own, List<Take> takes, List<Put> puts) {
+        boolean fallsDue = own.start() == Start.DUE && own.origin() == Origin.EXACT;
+        return new Transition(
+                "",
+                takes,
+                puts,
+                Logic.toGuard(own.guard()).conjuncts(),
+                own.triggers(),
+                own.needsAllTriggers(),
+                own.start() != Start.FORCED && !fallsDue,
+                Location.NONE);
+    }
+
+    /** Returns the move of the first {@code count} transitions under a guard. */
+    CoverMove step(ClockGuard guard, int[] transitions, int count) {
+        key.clear();
+        key.add(count);
+        key.addElements(1, transitions, 0, count);
+        for (int index = 0; index < guard.size(); index++) {
+            key.add(guard.place(index));
+            key.add((int) guard.low(index));
+            key.add((int) Math.min(guard.high(index), OpenZones.INFINITE));
+        }
+        CoverMove move = steps.get(key);
+        if (move == null) {
+            move = newStep(
+                    Arrays.stream(transitions, 0, count).sorted().boxed().toList(),
+                    key.subList(1 + count, key.size()).toIntArray());
+            steps.put(key.clone(), move);
+            all.add(move);
+        }
+        return move;
+    }
+
+    private CoverMove newStep(List<Integer> withTwins, int[] windows) {
+        List<CoverTransition> own = mode.transitions();
+        List<Integer> members =
+                withTwins.stream().filter(index -> index < own.size()).toList();
+        List<Integer> starters = members.stream()
+                .filter(index -> own.get(index).start() != Start.FORCED)
+                .toList();
+        int[] change = new int[mode.tokens().size()];
+        BitSet touched = new BitSet();
+        BitSet taken = new BitSet();
+        for (int member : members) {
+            own.get(member).takes().forEach(take -> change[take.place()] -= take.weight());
+            own.get(member).puts().forEach(put -> change[put.place()] += put.weight());
+            net.transition(member).touchedPlaces().forEach(touched::set);
+            taken.or(own.get(member).inputs());
+        }
+        long[] addend = new long[fields.words];
+        long[] everything = new long[fields.words];
+        Arrays.fill(everything, -1);
+        IntStream.range(0, change.length).forEach(place -> fields.add(addend, place, change[place]));
+        BitSet sent = hit(mode.ports().stream().map(CoverMode.Port::senders).toList(), members);
+        boolean single = starters.size() == 1;
+        int option = single ? optionOf(starters.getFirst()) : NO_OPTION;
+        return new CoverMove(
+                all.size(),
+                windows,
+                touched,
+                everything,
+                addend,
+                IntStream.range(0, change.length)
+                        .filter(place -> change[place] > 0)
+                        .flatMap(place -> IntStream.of(place, change[place]))
+                        .toArray(),
+                hit(mode.signals(), members),
+                sent.stream()
+                        .filter(port -> mode.ports().get(port).assumption() != null)
+                        .toArray(),
+                Arrays.equals(
+                        sent.stream()
+                                .filter(port -> mode.ports().get(port).onInterface())
+                                .toArray(),
+                        taken.stream().toArray()),
+                single && own.get(starters.getFirst()).start() == Start.DUE,
+                ownStartOf(starters),
+                option,
+                single && members.size() == withTwins.size()
+                        ? groupOf(starters.getFirst(), option, members, windows)
+                        : groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
+                null);
+    }
+
+    private static BitSet hit(List<List<Integer>> sets, List<Integer> members) {
+        BitSet hit = new BitSet();
+        for (int index = 0; index < sets.size(); index++) {
+            hit.set(index, !Collections.disjoint(sets.get(index), members));
+        }
+        return hit;
+    }
+
+    /** An exact transition is its own option. Those of the interfaces are numbered after the transitions. */
+    private int optionOf(int starter) {
+        CoverTransition own = mode.transitions().get(starter);
+        if (own.origin() == Origin.EXACT) {
+            return net.timedTakes(starter).length == 0 ? starter : NO_OPTION;
+        }
+        return own.option() == NO_OPTION ? NO_OPTION : mode.transitions().size() + own.option();
+    }
+
+    /** Whether every real state with a marking has a step that starts as a move does, without a wait. */
+    boolean isSure(CoverMove step, int[] marking) {
+        int ofInterface = step.option() - mode.transitions().size();
+        return step.option() != NO_OPTION
+                && (ofInterface < 0 || mode.options().get(ofInterface).holds(marking));
+    }
+
+    private Start ownStartOf(List<Integer> starters) {
+        return starters.stream()
+                .map(mode.transitions()::get)
+                .filter(starter -> starter.origin() != Origin.OUTER)
+                .map(CoverTransition::start)
+                .reduce((_, _) -> Start.SEVERAL)
+                .orElse(Start.FORCED);
+    }
+
+    /** Steps of one group fall due together, and differ only in exact transitions. */
+    private int groupOf(int starter, int option, List<Integer> members, int[] windows) {
+        List<Integer> inexact = members.stream()
+                .filter(member -> mode.transitions().get(member).origin() != Origin.EXACT)
+                .toList();
+        return groups.computeIfAbsent(
+                List.of(
+                        option,
+                        mode.transitions().get(starter).start(),
+                        List.of(net.timedTakes(starter)),
+                        IntArrayList.wrap(windows),
+                        inexact),
+                _ -> groups.size());
+    }
+
+    CoverMove newSwitch(CoverNet cover, CoverSwitch change) {
+        BitSet restarts = new BitSet();
+        restarts.set(0, cover.placeCount());
+        restarts.andNot(change.keptClocks());
+        int target = change.target() == CoverSwitch.EXIT ? change.source() : change.target();
+        CoverMove move = new CoverMove(
+                all.size(),
+                new int[0],
+                restarts,
+                fields.bitsOf(change.kept()),
+                fields.pack(target, cover.modes().get(target).tokens(), change.kept()),
+                new int[0],
+                new BitSet(),
+                new int[0],
+                true,
+                false,
+                Start.FORCED,
+                NO_OPTION,
+                groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
+                change);
+        all.add(move);
+        return move;
+    }
+}

@@ -1,0 +1,46 @@
+package org.reachline.proof.cover;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** A statement about a real state and its paths. Of a cover's marking, it may be known to hold, known to fail, or neither. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface PathFormula {
+    PathFormula TRUE = new All(List.of());
+
+    /** A formula of the marking, by the facts that it surely holds and that it may. */
+    record Fact(int surely, int maybe) implements PathFormula {}
+
+    /** Something of which a cover can tell nothing. */
+    record Unknown() implements PathFormula {}
+
+    /** Some transition falls due, sooner or later. */
+    record FallsDue() implements PathFormula {}
+
+    /** Some step or switch leaves the state. */
+    record HasEdge() implements PathFormula {}
+
+    record Negation(PathFormula operand) implements PathFormula {}
+
+    record All(List<PathFormula> operands) implements PathFormula {}
+
+    /**
+     * Some path leads through some states to a goal, or to a step that has one of some signals.
+     *
+     * @param winningExits the mark of the exits behind which that holds, or {@link CoverQuery#NONE}
+     */
+    record CanReach(PathFormula through, PathFormula goal, List<Integer> signals, int winningExits)
+            implements PathFormula {}
+
+    /** Each step with a signal can be made one that has any of some others, or after which some path has one. */
+    record CanReachAfter(int signal, List<Integer> goals) implements PathFormula {}
+
+    /** Each path that the fairness leaves comes to a goal. It rests on a proof that no steps repeat for ever in no time. */
+    record MustReach(PathFormula goal, FairSignals fairness) implements PathFormula {}
+
+    /** Each wait that begins in the state, or with a step from it, ends. It rests on the same proof. */
+    record WaitsEnd(WaitSides sides, FairSignals fairness) implements PathFormula {}
+
+    /** The signals of {@code fair} and {@code rare} lines. Leaving some out only adds paths. */
+    record FairSignals(List<Integer> fair, List<Integer> rare) {}
+}

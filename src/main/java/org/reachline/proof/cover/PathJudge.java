@@ -1,0 +1,121 @@
+package org.reachline.proof.cover;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.reachline.proof.cover.PathFormula.All;
+import org.reachline.proof.cover.PathFormula.CanReach;
+import org.reachline.proof.cover.PathFormula.CanReachAfter;
+import org.reachline.proof.cover.PathFormula.Fact;
+import org.reachline.proof.cover.PathFormula.FairSignals;
+import org.reachline.proof.cover.PathFormula.FallsDue;
+import org.reachline.proof.cover.PathFormula.HasEdge;
+import org.reachline.proof.cover.PathFormula.MustReach;
+import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.Unknown;
+import org.reachline.proof.cover.PathFormula.WaitsEnd;
+
+/**
+ * Finds the markings of a cover in all of whose real states a {@link PathFormula} holds, and those in some of whose it may. Either set
+ * errs to its safe side. One thread uses it at a time.
+ */
+final class PathJudge {
+    private final Arena arena;
+    private final MarkingGraph graph;
+    private final boolean switching;
+
+    /** @param switching whether paths may take switches */
+    PathJudge(Arena arena, boolean switching) {
+        this.arena = arena;
+        this.switching = switching;
+        graph = arena.graph;
+    }
+
+    BitSet surely(PathFormula formula) {
+        return switch (formula) {
+            case Fact(int fact, int _) -> arena.where(marking -> graph.holds(fact, marking));
+            case Unknown() -> new BitSet();
+            case FallsDue() -> arena.where(marking -> arena.limited.get(marking) && !graph.mayBeFrozen(marking));
+            case HasEdge() ->
+                arena.where(marking -> arena.limited.get(marking) || arena.anyEdge(marking, graph::isSure));
+            case Negation(PathFormula operand) -> arena.allBut(maybe(operand));
+            case All(List<PathFormula> operands) ->
+                common(operands.stream().map(this::surely).toList());
+            case CanReach(PathFormula through, PathFormula goal, List<Integer> signals, int exits) ->
+                new Game(arena, surely(through), surely(goal), signals, switching, exits).solve();
+            case CanReachAfter(int signal, List<Integer> goals) -> {
+                Game game = new Game(arena, arena.reached, new BitSet(), goals, switching, CoverQuery.NONE);
+                game.solve();
+                yield arena.where(marking -> game.winsAfter(signal, marking));
+            }
+            case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
+            case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
+        };
+    }
+
+    private BitSet maybe(PathFormula formula) {
+        return switch (formula) {
+            case Fact(int _, int fact) -> arena.where(marking -> graph.holds(fact, marking));
+            case Negation(PathFormula operand) -> arena.allBut(surely(operand));
+            case All(List<PathFormula> operands) ->
+                common(operands.stream().map(this::maybe).toList());
+            case CanReach(PathFormula through, PathFormula goal, List<Integer> signals, int _) -> {
+                BitSet passable = maybe(through);
+                BitSet goals = arena.where(marking -> passable.get(marking)
+                        && arena.anyEdge(
+                                marking,
+                                edge -> leaves(edge)
+                                        || (arena.isTaken(edge)
+                                                && signals.stream().anyMatch(graph.move(edge)::has))));
+                goals.or(maybe(goal));
+                yield arena.reaching(goals, passable, this::isOnPaths);
+            }
+            case Unknown _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ -> arena.reached;
+        };
+    }
+
+    private BitSet common(List<BitSet> sets) {
+        BitSet common = (BitSet) arena.reached.clone();
+        sets.forEach(common::and);
+        return common;
+    }
+
+    private boolean isSwitch(int edge) {
+        return graph.move(edge).change() != null;
+    }
+
+    private boolean isOnPaths(int edge) {
+        return switching || !isSwitch(edge);
+    }
+
+    /** Nothing is known of what follows an exit. */
+    private boolean leaves(int edge) {
+        return switching && graph.move(edge).isExit();
+    }
+
+    /** Without switches, a path may end where an urgent one is open. With them, it may take them for ever in no time. */
+    private BitSet mustReach(PathFormula goal, FairSignals fairness) {
+        BitSet ends = arena.where(
+                marking -> switching ? arena.anyEdge(marking, this::leaves) : graph.mayBeFrozen(marking));
+        return arena.allBut(
+                EndlessPaths.from(arena, arena.allBut(surely(goal)), this::isOnPaths, this::isSwitch, ends, fairness));
+    }
+
+    private BitSet waitsEnd(WaitSides sides, FairSignals fairness) {
+        IntPredicate urgent = edge -> graph.move(edge).change() instanceof CoverSwitch change && change.urgent();
+        BitSet endless = EndlessPaths.from(
+                arena,
+                arena.where(marking -> !graph.holds(sides.answers(), marking)),
+                edge -> sides.continues(graph.move(edge)),
+                urgent,
+                new BitSet(),
+                fairness);
+        return arena.where(marking -> !(sides.beginsIn(graph, marking) && endless.get(marking))
+                && !arena.anyEdge(
+                        marking,
+                        edge -> arena.isTaken(edge)
+                                && sides.triggers(graph, marking, graph.move(edge))
+                                && !sides.answersItself(graph, marking, graph.move(edge))
+                                && endless.get(graph.knownTarget(edge))));
+    }
+}

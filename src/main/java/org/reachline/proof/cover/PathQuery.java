@@ -1,0 +1,41 @@
+package org.reachline.proof.cover;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Asks in which modes some formulas about paths hold. They share one search. */
+public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQuery<PathQuery.Proofs> {
+    /** @param switching whether its paths may take switches */
+    public record Asked(PathFormula formula, boolean switching) {}
+
+    /** For each formula, the modes in all of whose reachable states it holds, and the entries in whose declared state it does. */
+    public record Proofs(List<BitSet> everywhere, List<BitSet> atEntry) {}
+
+    @Override
+    public Class<Proofs> answerType() {
+        return Proofs.class;
+    }
+
+    @Override
+    public Proofs answer(CoverSearch search) {
+        MarkingGraph graph = search.newGraph(false);
+        search.run(graph, _ -> mostZones);
+        Arena arena = new Arena(graph, search);
+        List<BitSet> everywhere = new ArrayList<>();
+        List<BitSet> atEntry = new ArrayList<>();
+        for (Asked asked : formulas) {
+            BitSet holding = new PathJudge(arena, asked.switching()).surely(asked.formula());
+            BitSet modes = new BitSet();
+            modes.set(0, graph.net.modes().size());
+            arena.allBut(holding).stream().forEach(marking -> modes.clear(graph.mode(marking)));
+            everywhere.add(modes);
+            BitSet entries = new BitSet();
+            graph.net.entries().stream()
+                    .filter(mode -> holding.get(graph.declared(mode)))
+                    .forEach(entries::set);
+            atEntry.add(entries);
+        }
+        return new Proofs(everywhere, atEntry);
+    }
+}

@@ -1,0 +1,98 @@
+package org.reachline.proof.cover;
+
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Asks which of some checks on single states and steps a run of the cover breaks, and which assumptions.
+ *
+ * @param ports those whose assumptions are in question
+ * @param wantsAllBreaches whether to go on after the first breach of one of them
+ */
+public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBreaches, int mostZones)
+        implements CoverQuery<SafetyQuery.Doubts> {
+    /** In one mode, a fact holds in each state, and each step that has the signal {@code sent} has the signal {@code taken}. */
+    public record Check(int mode, int fact, int sent, int taken) {}
+
+    /** The indexes of the checks that are not proved, and breaches of the ports in question. The others are proved. */
+    public record Doubts(BitSet checks, List<Breach> breaches) {}
+
+    @Override
+    public Class<Doubts> answerType() {
+        return Doubts.class;
+    }
+
+    @Override
+    public Doubts answer(CoverSearch search) {
+        MarkingGraph graph = search.newGraph(false);
+        Checker checker = new Checker(this, graph);
+        search.run(graph, checker);
+        if (checker.hasSeenEnough()) {
+            checker.broken.set(0, checks.size());
+        }
+        return new Doubts(checker.broken, List.copyOf(checker.breaches));
+    }
+
+    private static final class Checker implements RunObserver {
+        final BitSet broken = new BitSet();
+        final Set<Breach> breaches = new LinkedHashSet<>();
+
+        private final SafetyQuery query;
+        private final MarkingGraph graph;
+        private final int[][] checksByMode;
+
+        Checker(SafetyQuery query, MarkingGraph graph) {
+            this.query = query;
+            this.graph = graph;
+            checksByMode = IntStream.range(0, graph.net.modes().size())
+                    .mapToObj(mode -> IntStream.range(0, query.checks.size())
+                            .filter(index -> query.checks.get(index).mode() == mode)
+                            .toArray())
+                    .toArray(int[][]::new);
+        }
+
+        @Override
+        public int mostZones(int tag) {
+            return query.mostZones;
+        }
+
+        @Override
+        public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
+            if (!move.signals().isEmpty()) {
+                for (int index : checksByMode[graph.mode(source)]) {
+                    Check check = query.checks.get(index);
+                    if (move.has(check.sent()) && !move.has(check.taken())) {
+                        broken.set(index);
+                    }
+                }
+            }
+        }
+
+        @Override
+        public void reached(int tag, int marking, int[] moments, int rows) {
+            for (int index : checksByMode[graph.mode(marking)]) {
+                int fact = query.checks.get(index).fact();
+                if (fact != NONE && !graph.holds(fact, marking)) {
+                    broken.set(index);
+                }
+            }
+        }
+
+        @Override
+        public void breached(int source, int edge) {
+            graph.breachesOf(source, edge).stream()
+                    .filter(breach -> query.ports.get(breach.port()))
+                    .forEach(breaches::add);
+        }
+
+        @Override
+        public boolean hasSeenEnough() {
+            return query.ports.isEmpty()
+                    ? broken.cardinality() == query.checks.size()
+                    : !query.wantsAllBreaches && !breaches.isEmpty();
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package org.reachline.proof.cover;
+
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+
+/**
+ * Asks for a bound on the times of a {@code leads to}. The observer's clock runs from the oldest open wait's start for the longest time,
+ * and from the newest one's for the shortest. A bound on the longest shows that no wait ends at rest, takes time for ever, or is caught in
+ * a loop of urgent switches. It says nothing of steps that repeat in no time.
+ *
+ * @param shortest whether the bound is a lower one
+ * @param limit the search ends without a proof once the bound is beyond this
+ * @param zonesOutside the most zones of a marking while no wait is open
+ */
+public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside)
+        implements CoverQuery<WaitQuery.TimeBound> {
+    private static final int CLOSED = 0;
+    private static final int OPEN = 1;
+
+    /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes. */
+    public record TimeBound(boolean proved, long time) {}
+
+    @Override
+    public Class<TimeBound> answerType() {
+        return TimeBound.class;
+    }
+
+    @Override
+    public TimeBound answer(CoverSearch search) {
+        MarkingGraph graph = search.newGraph(true);
+        Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
+        search.run(graph, watch);
+        return new TimeBound(watch.isProved(), watch.time);
+    }
+
+    private abstract static class Watch implements RunObserver {
+        final WaitQuery query;
+        final WaitSides sides;
+        final MarkingGraph graph;
+        long time;
+
+        Watch(WaitQuery query, MarkingGraph graph) {
+            this.query = query;
+            this.graph = graph;
+            sides = query.sides;
+        }
+
+        boolean isProved() {
+            return !hasSeenEnough();
+        }
+
+        @Override
+        public int tagAt(int entry) {
+            return sides.beginsIn(graph, entry) && !graph.holds(sides.answers(), entry) ? OPEN : CLOSED;
+        }
+
+        @Override
+        public int tagAfter(int tag, int source, CoverMove move, int target) {
+            if (graph.holds(sides.answers(), target)) {
+                return CLOSED;
+            }
+            boolean goesOn = tag == OPEN && sides.continues(move);
+            boolean begins = sides.beginsIn(graph, target)
+                    || (sides.triggers(graph, source, move) && !sides.answersItself(graph, source, move));
+            if (begins && (query.shortest || !goesOn)) {
+                return OPEN | RESTART;
+            }
+            return goesOn ? OPEN : CLOSED;
+        }
+
+        @Override
+        public boolean hasClock(int tag) {
+            return tag == OPEN;
+        }
+
+        @Override
+        public int mostZones(int tag) {
+            return tag == OPEN ? MANY_ZONES : query.zonesOutside;
+        }
+    }
+
+    private static final class LongestWatch extends Watch {
+        private final MutableGraph<Integer> urgentSwitches =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+
+        LongestWatch(WaitQuery query, MarkingGraph graph) {
+            super(query, graph);
+        }
+
+        @Override
+        public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
+            CoverSwitch change = move.change();
+            if (change != null && change.urgent() && tag == OPEN && after == OPEN) {
+                urgentSwitches.putEdge(source, target);
+            }
+        }
+
+        @Override
+        public void reached(int tag, int marking, int[] moments, int rows) {
+            if (tag == OPEN) {
+                time = Math.max(time, OpenZones.highest(moments, rows, rows - 1));
+                OpenZones.dropLowerBounds(moments, rows, rows - 1);
+            }
+        }
+
+        @Override
+        public boolean hasSeenEnough() {
+            return time > Math.min(query.limit, CoverNet.LONGEST_TIME);
+        }
+
+        @Override
+        boolean isProved() {
+            return super.isProved() && !Graphs.hasCycle(urgentSwitches);
+        }
+    }
+
+    private static final class ShortestWatch extends Watch {
+        ShortestWatch(WaitQuery query, MarkingGraph graph) {
+            super(query, graph);
+            time = Long.MAX_VALUE;
+        }
+
+        @Override
+        public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
+            boolean mayAnswer = graph.holds(sides.mayAnswer(), target);
+            if (sides.triggers(graph, source, move) && (mayAnswer || sides.answersItself(graph, source, move))) {
+                time = 0;
+            } else if (tag == OPEN && (move.has(sides.response()) || (mayAnswer && sides.continues(move)))) {
+                time = Math.min(time, OpenZones.lowest(moments, rows - 1));
+            }
+        }
+
+        @Override
+        public void reached(int tag, int marking, int[] moments, int rows) {
+            if (tag == OPEN) {
+                OpenZones.raiseUpperBounds(moments, rows, rows - 1, OpenZones.INFINITE);
+            }
+        }
+
+        @Override
+        public boolean hasSeenEnough() {
+            return time < query.limit;
+        }
+    }
+}

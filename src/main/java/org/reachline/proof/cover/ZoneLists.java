@@ -1,0 +1,142 @@
+package org.reachline.proof.cover;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.reachline.platform.memory.MemoryAccount;
+
+/**
+ * Numbered lists of zones, each of which only ever gains points. A list that would grow too long becomes one hull for good, and a hull
+ * that keeps growing is widened. One thread uses it at a time.
+ */
+final class ZoneLists {
+    /** Real hulls settle after a few additions. One that has grown so often follows a loop that adds a little time in each round. */
+    private static final int GROWTHS_BEFORE_WIDENING = 100;
+
+    private static final int BYTES_PER_LIST = 20;
+    private static final long BYTES_AT_ONCE = 1 << 16;
+
+    /** Each list's array begins with these numbers, and its zones follow. The zones from {@code EXPANDED} on are fresh. */
+    private static final int COUNT = 0;
+
+    private static final int EXPANDED = 1;
+    private static final int GROWTHS = 2;
+    private static final int IS_HULL = 3;
+    static final int FIRST_ZONE = 4;
+
+    private final MemoryAccount memory;
+    private int[] @Nullable [] lists = new int[0][];
+    private long unpaidBytes;
+
+    /** The zones that additions have looked at. */
+    long comparisons;
+
+    ZoneLists(MemoryAccount memory) {
+        this.memory = memory;
+    }
+
+    int count(int list) {
+        int[] zones = list < lists.length ? lists[list] : null;
+        return zones == null ? 0 : zones[COUNT];
+    }
+
+    /** Returns the zones of a list that has some, from {@link #FIRST_ZONE} on. Callers do not change them. */
+    int[] zones(int list) {
+        return requireNonNull(lists[list]);
+    }
+
+    /** Returns the index of a list's first fresh zone. After that none is fresh. */
+    int takeFresh(int list) {
+        int[] zones = zones(list);
+        int first = zones[EXPANDED];
+        zones[EXPANDED] = zones[COUNT];
+        return first;
+    }
+
+    /** Adds a zone, which may be changed. Returns whether the list has a fresh zone now, and had none before. */
+    boolean add(int list, int[] zone, int rows, int mostZones, Deadlines deadlines) {
+        int size = rows * rows;
+        if (count(list) == 0) {
+            append(list, newList(list, size), zone, size);
+            return true;
+        }
+        int[] zones = zones(list);
+        comparisons += zones[COUNT];
+        for (int index = zones[COUNT] - 1; index >= 0; index--) {
+            if (OpenZones.isWithin(zone, 0, zones, FIRST_ZONE + index * size, size)) {
+                return false;
+            }
+        }
+        boolean hadFresh = zones[EXPANDED] < zones[COUNT];
+        if (mostZones == 1 || zones[COUNT] > mostZones) {
+            zones[IS_HULL] = 1;
+        }
+        for (int index = zones[COUNT] - 1; index >= 0; index--) {
+            int at = FIRST_ZONE + index * size;
+            if (zones[IS_HULL] == 1
+                    || OpenZones.isWithin(zones, at, zone, 0, size)
+                    || OpenZones.fillTheirHull(zone, zones, at, rows)) {
+                OpenZones.growToHull(zone, zones, at, size);
+                if (zones[COUNT] == 1 && ++zones[GROWTHS] > GROWTHS_BEFORE_WIDENING) {
+                    widen(zone, zones, rows, deadlines);
+                }
+                remove(zones, index, size);
+            }
+        }
+        append(list, zones, zone, size);
+        return !hadFresh;
+    }
+
+    /** Gives up each bound that has grown beyond the list's only zone, as far as the deadlines allow. */
+    private static void widen(int[] zone, int[] zones, int rows, Deadlines deadlines) {
+        for (int index = 0; index < rows * rows; index++) {
+            if (zone[index] > zones[FIRST_ZONE + index]) {
+                boolean isUpperBound = index % rows == 0;
+                int widest = isUpperBound ? deadlines.limitFrom(index / rows, zone[index]) : OpenZones.INFINITE;
+                zone[index] = index < rows ? 0 : widest;
+            }
+        }
+        OpenZones.close(zone, rows);
+    }
+
+    private static void remove(int[] zones, int index, int size) {
+        int at = FIRST_ZONE + index * size;
+        System.arraycopy(zones, at + size, zones, at, (--zones[COUNT] - index) * size);
+        if (index < zones[EXPANDED]) {
+            zones[EXPANDED]--;
+        }
+    }
+
+    private int[] newList(int list, int size) {
+        if (list >= lists.length) {
+            int length = Math.max(2 * lists.length, list + 64);
+            pay((long) (length - lists.length) * Integer.BYTES);
+            lists = Arrays.copyOf(lists, length);
+        }
+        pay(BYTES_PER_LIST + (long) (FIRST_ZONE + size) * Integer.BYTES);
+        int[] zones = new int[FIRST_ZONE + size];
+        lists[list] = zones;
+        return zones;
+    }
+
+    private void append(int list, int[] zones, int[] zone, int size) {
+        int at = FIRST_ZONE + zones[COUNT] * size;
+        int[] roomy = zones;
+        if (at + size > zones.length) {
+            roomy = Arrays.copyOf(zones, at + size * (1 + zones[COUNT] / 2));
+            pay((long) (roomy.length - zones.length) * Integer.BYTES);
+            lists[list] = roomy;
+        }
+        System.arraycopy(zone, 0, roomy, at, size);
+        roomy[COUNT]++;
+    }
+
+    private void pay(long bytes) {
+        unpaidBytes += bytes;
+        if (unpaidBytes >= BYTES_AT_ONCE) {
+            memory.take(unpaidBytes);
+            unpaidBytes = 0;
+        }
+    }
+}

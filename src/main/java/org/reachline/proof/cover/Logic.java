@@ -100,7 +100,7 @@ public final class Logic {
     }
 
     /** Turns a formula back into a guard. Each of its comparisons is one that a guard can make. */
-    static TokenCondition toGuard(Formula formula) {
+    public static TokenCondition toGuard(Formula formula) {
         return switch (formula) {
             case Formula.Not(Formula operand) -> toGuard(operand).negated();
             case Formula.And(List<Formula> operands) ->

@@ -1,0 +1,141 @@
+package org.reachline.proof.line;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.reachline.model.Formula;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Transition;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.proof.cover.Logic;
+
+/**
+ * Finds the {@link Boundary} that each station needs among the others. It shows what their guards and the switches read, the events that
+ * cross it, whether it can take each of those, and where it waits for others or for an operator. Use once.
+ */
+public final class Boundaries {
+    private final Line line;
+    private final List<Set<Formula>> observables = new ArrayList<>();
+    private final List<Set<Integer>> tracked = new ArrayList<>();
+    /** For each trigger of a forced transition, the drivers in other stations, by mode. */
+    private final Map<Trigger, List<List<Integer>>> senders = new LinkedHashMap<>();
+
+    private record Trigger(int station, int position, int name) {}
+
+    private Boundaries(Line line) {
+        this.line = line;
+        line.stations().forEach(_ -> {
+            observables.add(new LinkedHashSet<>());
+            tracked.add(new TreeSet<>());
+        });
+    }
+
+    /** Returns one for each station. */
+    public static List<Boundary> of(Line line) {
+        Boundaries finder = new Boundaries(line);
+        for (int mode = 0; mode < line.modes().size(); mode++) {
+            Interruption.poll();
+            for (Station station : line.stations()) {
+                finder.scan(mode, station.index());
+            }
+        }
+        line.switches().forEach(change -> finder.observe(change.guard()));
+        Map<Integer, Map<Fires, List<Trigger>>> ports = new LinkedHashMap<>();
+        finder.senders.forEach((trigger, drivers) -> ports.computeIfAbsent(trigger.station, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(new Fires(drivers), _ -> new ArrayList<>())
+                .add(trigger));
+        ports.values().forEach(own -> own.values().forEach(finder::observeReadiness));
+        Reads sent = new Reads(
+                List.of(),
+                ports.values().stream()
+                        .flatMap(own -> own.keySet().stream())
+                        .distinct()
+                        .toList());
+        return line.stations().stream()
+                .map(station -> new Boundary(
+                        station,
+                        List.copyOf(finder.observables.get(station.index())),
+                        List.copyOf(
+                                ports.getOrDefault(station.index(), Map.of()).keySet()),
+                        List.copyOf(finder.tracked.get(station.index())),
+                        List.of()))
+                .map(boundary -> boundary.station().composite() ? boundary.showing(sent, line) : boundary)
+                .toList();
+    }
+
+    private void scan(int mode, int station) {
+        LineMode own = line.mode(mode);
+        List<Integer> indexes = own.transitionsOf().get(station);
+        BitSet leftByItself = new BitSet();
+        for (int index : indexes) {
+            Transition transition = own.net().transitions().get(index);
+            if (transition.fallsDue()) {
+                transition.takes().forEach(take -> leftByItself.set(take.place()));
+            }
+        }
+        for (int position = 0; position < indexes.size(); position++) {
+            int index = indexes.get(position);
+            Transition transition = own.net().transitions().get(index);
+            BitSet others = own.guards().get(index).readStations();
+            others.clear(station);
+            // A fault competes with what the station does by itself. An operator acts where it would wait.
+            boolean byOperator = transition.anytime()
+                    && transition.takes().stream().noneMatch(take -> leftByItself.get(take.place()));
+            if (byOperator || !others.isEmpty()) {
+                tracked.get(station).add(position);
+                observe(own.guards().get(index));
+                if (transition.spontaneous()) {
+                    observe(line.hasTokens(mode, index));
+                }
+            }
+            for (int name = 0; name < transition.triggers().size(); name++) {
+                List<Integer> outer = transition.triggers().get(name).stream()
+                        .filter(driver -> own.stationOf()[driver] != station)
+                        .distinct()
+                        .sorted()
+                        .toList();
+                if (!outer.isEmpty()) {
+                    senders.computeIfAbsent(
+                                    new Trigger(station, position, name),
+                                    _ -> new ArrayList<>(
+                                            Collections.nCopies(line.modes().size(), List.of())))
+                            .set(mode, outer);
+                }
+            }
+        }
+    }
+
+    private void observe(LineCondition condition) {
+        condition.forEachPart(part -> {
+            if (part.stations().cardinality() == 1) {
+                observables.get(part.stations().nextSetBit(0)).add(Boundary.positive(part.formula()));
+            }
+        });
+    }
+
+    /** Takes the triggers that one input has. */
+    private void observeReadiness(List<Trigger> triggers) {
+        int station = triggers.getFirst().station;
+        IntStream.range(0, line.modes().size())
+                .filter(mode -> line.mode(mode).stations().get(station))
+                .limit(1)
+                .mapToObj(mode -> Logic.join(
+                        false,
+                        triggers.stream()
+                                .map(trigger -> line.mode(mode)
+                                        .transitionsOf()
+                                        .get(station)
+                                        .get(trigger.position))
+                                .map(index -> line.hasTokens(mode, index).whole())
+                                .toList()))
+                .filter(ready -> ready.places().findAny().isPresent())
+                .forEach(ready -> observables.get(station).add(Boundary.positive(ready)));
+    }
+}

@@ -1,0 +1,255 @@
+package org.reachline.proof.line;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.reachline.model.Formula;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.proof.cover.CoverMode;
+import org.reachline.proof.cover.CoverNet;
+import org.reachline.proof.cover.CoverSwitch;
+import org.reachline.proof.cover.CoverTransition;
+import org.reachline.proof.cover.Logic;
+
+/**
+ * Builds a cover of some modes of a line, to which no switch that keeps anything leads from any other. A run may begin wherever the model
+ * does, and at each target of a switch that keeps nothing. Modes that look alike become one.
+ *
+ * <p>A caller first names the facts, signals and marks that its query needs, and gets their indexes. Use once, on one thread.
+ */
+public final class CoverBuilder {
+    private final Line line;
+    private final List<Boundary> plainBoundaries;
+    private final List<Integer> modes;
+    private final Lemmas lemmas;
+    private final CoverPlaces places;
+    private final List<Cover.Port> ports = new ArrayList<>();
+
+    private final List<IntFunction<Formula>> facts = new ArrayList<>();
+    private final List<IntFunction<List<Integer>>> signals = new ArrayList<>();
+    private final List<Predicate<LineSwitch>> marks = new ArrayList<>();
+    private Switches wanted = Switches.KEEPING;
+    private IntPredicate timeDiverges = _ -> false;
+
+    /** Which switches a cover has. */
+    public enum Switches {
+        /** Those that keep something. That is enough for it to reach every state. */
+        KEEPING,
+        /** Also the others, as exits, and those that change nothing in it. */
+        WITH_EXITS,
+        /** Also the others, as switches. It then has all modes. */
+        ALL
+    }
+
+    /** @param plainBoundaries one for each station. Each interface shows at least that of its own. */
+    public CoverBuilder(
+            Line line,
+            List<Boundary> plainBoundaries,
+            List<Integer> modes,
+            BitSet exact,
+            Map<Integer, StationInterface> interfaces,
+            Lemmas lemmas) {
+        this.line = line;
+        this.plainBoundaries = plainBoundaries;
+        this.modes = modes;
+        this.lemmas = lemmas;
+        places = new CoverPlaces(line, exact, interfaces);
+        places.inside.stream().forEach(station -> {
+            for (int input = 0; input < plainBoundaries.get(station).inputs().size(); input++) {
+                ports.add(new Cover.Port(station, input));
+            }
+        });
+    }
+
+    public boolean isExact(int station) {
+        return places.exact.get(station);
+    }
+
+    /** Adds the fact that a condition, which is given for each mode, may hold, or that it surely does. */
+    public int fact(IntFunction<LineCondition> condition, boolean may) {
+        facts.add(mode -> places.bound(condition.apply(mode), may));
+        return facts.size() - 1;
+    }
+
+    /** Adds the signal of some transitions, unless an interface hides whether they fire. */
+    public OptionalInt signal(Fires steps) {
+        for (int mode : modes) {
+            Set<Integer> all = new HashSet<>(steps.transitions().get(mode));
+            Set<Integer> hidden = new HashSet<>(all);
+            hidden.removeIf(index -> !places.interfaces.containsKey(line.mode(mode).stationOf()[index]));
+            for (int station : hidden.stream().map(index -> line.mode(mode).stationOf()[index]).distinct().toList()) {
+                Boundary boundary = places.interfaceOf(station).boundary();
+                boundary.signalsIn(mode, line).stream()
+                        .skip(boundary.inputs().size())
+                        .filter(all::containsAll)
+                        .forEach(shown -> shown.forEach(hidden::remove));
+            }
+            if (!hidden.isEmpty()) {
+                return OptionalInt.empty();
+            }
+        }
+        signals.add(steps.transitions()::get);
+        return OptionalInt.of(signals.size() - 1);
+    }
+
+    /** Makes a boundary's observables and signals the only facts and signals. The cover has just its station, exactly. */
+    public void watch(Boundary boundary) {
+        int station = boundary.station().index();
+        boundary.observables().forEach(observable -> facts.add(_ -> places.bound(station, observable, true)));
+        Map<Integer, List<List<Integer>>> byMode = new HashMap<>();
+        modes.forEach(mode -> byMode.put(mode, boundary.signalsIn(mode, line)));
+        while (signals.size()
+                < boundary.inputs().size()
+                        + boundary.tracked().size()
+                        + boundary.outputs().size()) {
+            int signal = signals.size();
+            signals.add(mode -> requireNonNull(byMode.get(mode)).get(signal));
+        }
+    }
+
+    public int mark(Predicate<LineSwitch> some) {
+        marks.add(some);
+        return marks.size() - 1;
+    }
+
+    public void have(Switches some) {
+        wanted = some;
+    }
+
+    /** Tells for which modes {@link CoverMode#timeDiverges} is proved. */
+    public void timeDivergesIn(IntPredicate some) {
+        timeDiverges = some;
+    }
+
+    /** Returns nothing if the edges of some interfaces would force each other. */
+    public Optional<Cover> build() {
+        Map<CoverMode, Integer> alike = new LinkedHashMap<>();
+        Map<Integer, Integer> modeOf = new HashMap<>();
+        for (int mode : modes) {
+            Interruption.poll();
+            modeOf.put(mode, alike.computeIfAbsent(modeOf(mode), _ -> alike.size()));
+        }
+        if (!places.interfaces.isEmpty()
+                && alike.keySet().stream().anyMatch(mode -> ModeTransitions.forceEachOther(mode.transitions()))) {
+            return Optional.empty();
+        }
+        BitSet entries = new BitSet();
+        modes.stream()
+                .filter(mode -> line.isEntry(mode) && (wanted != Switches.ALL || mode == line.model().initial()))
+                .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
+        CoverNet net = new CoverNet(
+                line.model().rules(), places.tokenLimits, List.copyOf(alike.keySet()), entries, switchesOf(modeOf));
+        return Optional.of(new Cover(net, modeOf, ports));
+    }
+
+    private CoverMode modeOf(int mode) {
+        ModeTransitions transitions = new ModeTransitions(places, line.mode(mode));
+        InterfaceEdges edges = new InterfaceEdges(places, mode, transitions);
+        int firstPort = 0;
+        for (int station : places.inside.stream().toArray()) {
+            if (!isExact(station)) {
+                edges.add(station, firstPort);
+            }
+            firstPort += plainBoundaries.get(station).inputs().size();
+        }
+        List<CoverMode.Port> ownPorts =
+                ports.stream().map(port -> portOf(port, mode, transitions)).toList();
+        List<List<Integer>> ownSignals = signals.stream()
+                .map(signal -> transitions.standingFor(signal.apply(mode)))
+                .toList();
+        List<CoverTransition> all = transitions.build();
+        List<Formula> mayBeFrozen = new ArrayList<>();
+        for (LineSwitch change : line.switchesFrom(mode)) {
+            if (change.declared().urgent()) {
+                edges.urgent.add(places.bound(change.guard(), false));
+                mayBeFrozen.add(places.bound(change.guard(), true));
+            }
+        }
+        for (LineCondition invariant : lemmas.invariants().getOrDefault(mode, List.of())) {
+            edges.impossible.add(Logic.not(places.bound(invariant, true)));
+        }
+        return new CoverMode(
+                places.declaredTokens(mode),
+                all,
+                edges.caps,
+                ownPorts,
+                edges.options,
+                Logic.join(false, edges.urgent),
+                Logic.join(false, mayBeFrozen),
+                Logic.join(false, edges.impossible),
+                timeDiverges.test(mode),
+                facts.stream().map(fact -> fact.apply(mode)).toList(),
+                ownSignals);
+    }
+
+    private CoverMode.Port portOf(Cover.Port port, int mode, ModeTransitions transitions) {
+        Boundary boundary = plainBoundaries.get(port.station());
+        List<BitSet> allowed = lemmas.arrivals().get(new Lemmas.Input(mode, port.station(), port.input()));
+        return new CoverMode.Port(
+                transitions.standingFor(
+                        boundary.inputs().get(port.input()).transitions().get(mode)),
+                !isExact(port.station()),
+                allowed == null
+                        ? null
+                        : new CoverMode.Arrivals(
+                                places.bounds(port.station(), boundary.observables(), true), allowed));
+    }
+
+    private List<CoverSwitch> switchesOf(Map<Integer, Integer> modeOf) {
+        Map<CoverSwitch, Set<Integer>> sources = new LinkedHashMap<>();
+        for (int mode : modes) {
+            for (LineSwitch change : line.switchesFrom(mode)) {
+                switchOf(change, modeOf)
+                        .ifPresent(own -> sources.computeIfAbsent(own, _ -> new HashSet<>())
+                                .add(mode));
+            }
+        }
+        return sources.keySet().stream()
+                .map(change -> wanted == Switches.WITH_EXITS
+                                && modes.stream()
+                                        .filter(mode -> requireNonNull(modeOf.get(mode)) == change.source())
+                                        .allMatch(sources.getOrDefault(change, Set.of())::contains)
+                        ? change
+                        : change.neverSure())
+                .distinct()
+                .toList();
+    }
+
+    private Optional<CoverSwitch> switchOf(LineSwitch change, Map<Integer, Integer> modeOf) {
+        int source = requireNonNull(modeOf.get(change.source()));
+        int target = change.keepsAnything() || wanted == Switches.ALL
+                ? requireNonNull(modeOf.get(change.target()))
+                : CoverSwitch.EXIT;
+        boolean urgent = change.declared().urgent();
+        boolean idle = target == CoverSwitch.EXIT || (target == source && !urgent && places.isUnchangedBy(change));
+        if (idle && wanted != Switches.WITH_EXITS) {
+            return Optional.empty();
+        }
+        BitSet ownMarks = new BitSet();
+        for (int mark = 0; mark < marks.size(); mark++) {
+            ownMarks.set(mark, marks.get(mark).test(change));
+        }
+        return Optional.of(new CoverSwitch(
+                source,
+                target,
+                places.bound(change.guard(), true),
+                places.bound(change.guard(), false),
+                places.keptBy(change, false),
+                places.keptBy(change, true),
+                urgent,
+                ownMarks));
+    }
+}

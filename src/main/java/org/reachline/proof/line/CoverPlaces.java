@@ -1,0 +1,161 @@
+package org.reachline.proof.line;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.model.Formula;
+import org.reachline.proof.cover.Logic;
+
+/**
+ * The places of a cover, and the line's conditions in their terms. An exact station brings its own places. An interface brings one for each
+ * phase, and then one for each observable, which is marked while that holds. Immutable.
+ */
+final class CoverPlaces {
+    final Line line;
+    final BitSet exact;
+    final Map<Integer, StationInterface> interfaces;
+    /** The exact stations and those with an interface. */
+    final BitSet inside;
+
+    final List<Integer> tokenLimits = new ArrayList<>();
+
+    private final int[] firstOfStation;
+    /** For each place of an exact station, the cover's. */
+    private final int[] ofLinePlace;
+
+    CoverPlaces(Line line, BitSet exact, Map<Integer, StationInterface> interfaces) {
+        this.line = line;
+        this.exact = exact;
+        this.interfaces = interfaces;
+        inside = (BitSet) exact.clone();
+        interfaces.keySet().forEach(inside::set);
+        firstOfStation = new int[line.stations().size()];
+        ofLinePlace = new int[line.placeCount()];
+        inside.stream().mapToObj(line.stations()::get).forEach(this::add);
+    }
+
+    private void add(Station station) {
+        firstOfStation[station.index()] = tokenLimits.size();
+        if (exact.get(station.index())) {
+            for (int place = station.firstPlace(); place < station.endPlace(); place++) {
+                ofLinePlace[place] = tokenLimits.size();
+                tokenLimits.add(line.bounds().limitOf(place));
+            }
+        } else {
+            tokenLimits.addAll(Collections.nCopies(sizeOf(station), 1));
+        }
+    }
+
+    private int sizeOf(Station station) {
+        StationInterface face = interfaces.get(station.index());
+        return face == null
+                ? station.placeCount()
+                : face.automaton().phases().size()
+                        + face.boundary().observables().size();
+    }
+
+    StationInterface interfaceOf(int station) {
+        return requireNonNull(interfaces.get(station));
+    }
+
+    int placeOf(int linePlace) {
+        return ofLinePlace[linePlace];
+    }
+
+    int phasePlace(int station, int phase) {
+        return firstOfStation[station] + phase;
+    }
+
+    int observablePlace(int station, int observable) {
+        return phasePlace(station, interfaceOf(station).automaton().phases().size() + observable);
+    }
+
+    List<Integer> declaredTokens(int mode) {
+        List<Integer> tokens = new ArrayList<>(Collections.nCopies(tokenLimits.size(), 0));
+        LineMode own = line.mode(mode);
+        inside.stream().filter(own.stations()::get).forEach(index -> {
+            Station station = line.stations().get(index);
+            if (exact.get(index)) {
+                IntStream.range(station.firstPlace(), station.endPlace())
+                        .forEach(place -> tokens.set(placeOf(place), own.tokens()[place]));
+            } else {
+                int phase = interfaceOf(index).in(mode).declared();
+                tokens.set(phasePlace(index, phase), 1);
+                interfaceOf(index).automaton().phases().get(phase).stream()
+                        .forEach(observable -> tokens.set(observablePlace(index, observable), 1));
+            }
+        });
+        return tokens;
+    }
+
+    /** Returns the places that a switch keeps, or those whose clocks it keeps. */
+    BitSet keptBy(LineSwitch change, boolean clocks) {
+        BitSet kept = new BitSet();
+        inside.stream().mapToObj(line.stations()::get).filter(change::keeps).forEach(station -> {
+            int first = firstOfStation[station.index()];
+            if (clocks && exact.get(station.index())) {
+                change.keptClocks().get(station.firstPlace(), station.endPlace()).stream()
+                        .forEach(offset -> kept.set(first + offset));
+            } else if (!clocks || change.keepsClocksOf(station)) {
+                kept.set(first, first + sizeOf(station));
+            }
+        });
+        return kept;
+    }
+
+    /** Whether a switch leaves all that the cover has as it is, if the declared markings of its two modes are alike. */
+    boolean isUnchangedBy(LineSwitch change) {
+        BitSet before = line.mode(change.source()).stations();
+        BitSet after = line.mode(change.target()).stations();
+        return inside.stream()
+                .allMatch(station -> change.keepsClocksOf(line.stations().get(station))
+                        || !(before.get(station) || after.get(station)));
+    }
+
+    /** Returns where a condition may hold, or where it surely does. */
+    Formula bound(LineCondition condition, boolean may) {
+        return switch (condition) {
+            case LineCondition.Junction(boolean needsAll, List<LineCondition> operands) -> {
+                List<Formula> bounds = new ArrayList<>(operands.size());
+                operands.forEach(operand -> bounds.add(bound(operand, may)));
+                yield Logic.join(needsAll, bounds);
+            }
+            case LineCondition.Part(BitSet stations, Formula formula) ->
+                stations.cardinality() == 1
+                        ? bound(stations.nextSetBit(0), formula, may)
+                        : stations.stream().allMatch(exact::get)
+                                ? Logic.renumber(formula, this::placeOf)
+                                : Logic.constant(may);
+        };
+    }
+
+    /** The same for a formula that reads one station. */
+    Formula bound(int station, Formula formula, boolean may) {
+        if (exact.get(station)) {
+            return Logic.renumber(formula, this::placeOf);
+        }
+        StationInterface face = interfaces.get(station);
+        if (face == null) {
+            return Logic.constant(may);
+        }
+        int observable = face.boundary().observables().indexOf(formula);
+        if (observable >= 0) {
+            return Logic.marked(observablePlace(station, observable));
+        }
+        return switch (formula) {
+            case Formula.Not(Formula operand) -> Logic.not(bound(station, operand, !may));
+            case Formula.And(List<Formula> operands) -> Logic.join(true, bounds(station, operands, may));
+            case Formula.Or(List<Formula> operands) -> Logic.join(false, bounds(station, operands, may));
+            case Formula.Comparison _ -> Logic.constant(may);
+        };
+    }
+
+    List<Formula> bounds(int station, List<Formula> formulas, boolean may) {
+        return formulas.stream().map(formula -> bound(station, formula, may)).toList();
+    }
+}

@@ -1,0 +1,13 @@
+package org.reachline.proof.line;
+
+/**
+ * An instance that a cover has or lacks as a whole. It is the same in all modes that have an instance of its name and net, whatever the
+ * arguments. Its places are a range of the line's.
+ *
+ * @param composite whether it has several basic instances, so that an interface may be much smaller than it is
+ */
+public record Station(int index, String name, int firstPlace, int endPlace, boolean composite) {
+    int placeCount() {
+        return endPlace - firstPlace;
+    }
+}

@@ -12,7 +12,12 @@ import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.fasterxml.jackson.databind.deser.std.StdDelegatingDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.StdDelegatingSerializer;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import java.io.IOException;
+import java.util.BitSet;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -29,9 +34,26 @@ public final class Cbor {
                     .enable(CBORGenerator.Feature.LENIENT_UTF_ENCODING)
                     .build())
             .annotationIntrospector(new SealedTypes())
+            .addModule(new SimpleModule()
+                    .addSerializer(BitSet.class, new StdDelegatingSerializer(new BitsToBytes()))
+                    .addDeserializer(BitSet.class, new StdDelegatingDeserializer<>(new BytesToBits())))
             .build();
 
     private Cbor() {}
+
+    private static final class BitsToBytes extends StdConverter<BitSet, byte[]> {
+        @Override
+        public byte[] convert(BitSet bits) {
+            return bits.toByteArray();
+        }
+    }
+
+    private static final class BytesToBits extends StdConverter<byte[], BitSet> {
+        @Override
+        public BitSet convert(byte[] bytes) {
+            return BitSet.valueOf(bytes);
+        }
+    }
 
     /** Takes the subtypes of a sealed type from its declaration. */
     private static final class SealedTypes extends JacksonAnnotationIntrospector {

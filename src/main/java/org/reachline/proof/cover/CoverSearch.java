@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
@@ -18,6 +19,7 @@ public final class CoverSearch {
     /** A comparison of two zones costs about this part of a move. */
     private static final int COMPARISONS_PER_MOVE = 4;
 
+    private static final int LOOKS_PER_MOVE = 64;
     private static final int EXPANSIONS_PER_POLL = 256;
 
     private final CoverNet net;
@@ -29,6 +31,10 @@ public final class CoverSearch {
     /** A tag and a marking for each list that has fresh zones. */
     private final IntArrayFIFOQueue pending = new IntArrayFIFOQueue();
 
+    /** A new marking's steps cost a look at each place and each transition. */
+    private final int workPerMarking;
+
+    private @Nullable MarkingGraph graph;
     private long work;
 
     /** @param mostWork counts the moves from zones, each of which takes some tenths of a microsecond */
@@ -36,6 +42,7 @@ public final class CoverSearch {
         this.net = net;
         this.memory = memory;
         this.mostWork = mostWork;
+        workPerMarking = (net.placeCount() + net.modes().getFirst().transitions().size()) / LOOKS_PER_MOVE;
     }
 
     static NoVerdictException tooLarge() {
@@ -47,7 +54,11 @@ public final class CoverSearch {
         for (ZoneLists lists : zones) {
             comparisons += lists.comparisons;
         }
-        return work + comparisons / COMPARISONS_PER_MOVE;
+        return work + comparisons / COMPARISONS_PER_MOVE + (long) markings() * workPerMarking;
+    }
+
+    public int markings() {
+        return graph == null ? 0 : graph.size();
     }
 
     void spend(long more) {
@@ -64,7 +75,8 @@ public final class CoverSearch {
 
     /** @param longHorizon whether the observer's clock must be exact far beyond the net's own timers */
     MarkingGraph newGraph(boolean longHorizon) {
-        return new MarkingGraph(net, new ClockPlaces(net, longHorizon), memory);
+        graph = new MarkingGraph(net, new ClockPlaces(net, longHorizon), memory);
+        return graph;
     }
 
     ZoneLists zonesOf(int tag) {

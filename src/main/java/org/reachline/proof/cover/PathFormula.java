@@ -1,10 +1,8 @@
 package org.reachline.proof.cover;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
 /** A statement about a real state and its paths. Of a cover's marking, it may be known to hold, known to fail, or neither. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface PathFormula {
     PathFormula TRUE = new All(List.of());
 
@@ -17,7 +15,7 @@ public sealed interface PathFormula {
     /** Some transition falls due, sooner or later. */
     record FallsDue() implements PathFormula {}
 
-    /** Some step or switch leaves the state. */
+    /** Some step leaves the state, or an urgent switch, or any switch if paths may take those. */
     record HasEdge() implements PathFormula {}
 
     record Negation(PathFormula operand) implements PathFormula {}

@@ -1,7 +1,9 @@
 package org.reachline.proof.cover;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.reachline.proof.cover.PathFormula.All;
 import org.reachline.proof.cover.PathFormula.CanReach;
@@ -23,6 +25,7 @@ final class PathJudge {
     private final Arena arena;
     private final MarkingGraph graph;
     private final boolean switching;
+    private final Map<PathFormula, BitSet> known = new HashMap<>();
 
     /** @param switching whether paths may take switches */
     PathJudge(Arena arena, boolean switching) {
@@ -31,13 +34,24 @@ final class PathJudge {
         graph = arena.graph;
     }
 
+    /** Callers do not change the set. */
     BitSet surely(PathFormula formula) {
+        BitSet holding = known.get(formula);
+        if (holding == null) {
+            holding = findSurely(formula);
+            known.put(formula, holding);
+        }
+        return holding;
+    }
+
+    private BitSet findSurely(PathFormula formula) {
         return switch (formula) {
             case Fact(int fact, int _) -> arena.where(marking -> graph.holds(fact, marking));
             case Unknown() -> new BitSet();
             case FallsDue() -> arena.where(marking -> arena.limited.get(marking) && !graph.mayBeFrozen(marking));
             case HasEdge() ->
-                arena.where(marking -> arena.limited.get(marking) || arena.anyEdge(marking, graph::isSure));
+                arena.where(marking -> arena.limited.get(marking)
+                        || arena.anyEdge(marking, edge -> graph.isSure(edge) && isOnPaths(edge)));
             case Negation(PathFormula operand) -> arena.allBut(maybe(operand));
             case All(List<PathFormula> operands) ->
                 common(operands.stream().map(this::surely).toList());

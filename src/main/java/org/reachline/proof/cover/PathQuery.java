@@ -22,10 +22,12 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
         MarkingGraph graph = search.newGraph(false);
         search.run(graph, _ -> mostZones);
         Arena arena = new Arena(graph, search);
+        PathJudge withSwitches = new PathJudge(arena, true);
+        PathJudge bySteps = new PathJudge(arena, false);
         List<BitSet> everywhere = new ArrayList<>();
         List<BitSet> atEntry = new ArrayList<>();
         for (Asked asked : formulas) {
-            BitSet holding = new PathJudge(arena, asked.switching()).surely(asked.formula());
+            BitSet holding = (asked.switching() ? withSwitches : bySteps).surely(asked.formula());
             BitSet modes = new BitSet();
             modes.set(0, graph.net.modes().size());
             arena.allBut(holding).stream().forEach(marking -> modes.clear(graph.mode(marking)));

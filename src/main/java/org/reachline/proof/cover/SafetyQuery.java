@@ -15,7 +15,11 @@ import java.util.stream.IntStream;
 public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBreaches, int mostZones)
         implements CoverQuery<SafetyQuery.Doubts> {
     /** In one mode, a fact holds in each state, and each step that has the signal {@code sent} has the signal {@code taken}. */
-    public record Check(int mode, int fact, int sent, int taken) {}
+    public record Check(int mode, int fact, int sent, int taken) {
+        public Check in(int otherMode) {
+            return new Check(otherMode, fact, sent, taken);
+        }
+    }
 
     /** The indexes of the checks that are not proved, and breaches of the ports in question. The others are proved. */
     public record Doubts(BitSet checks, List<Breach> breaches) {}

@@ -74,7 +74,7 @@ public final class CoverBuilder {
         });
     }
 
-    public boolean isExact(int station) {
+    private boolean isExact(int station) {
         return places.exact.get(station);
     }
 
@@ -134,17 +134,18 @@ public final class CoverBuilder {
         timeDiverges = some;
     }
 
-    /** Returns nothing if the edges of some interfaces would force each other. */
-    public Optional<Cover> build() {
+    /** If so, the cover would be no net. Some station that relays events must then be exact. */
+    public boolean hasEdgesThatForceEachOther() {
+        return modes.stream()
+                .anyMatch(mode -> ModeTransitions.forceEachOther(modeOf(mode).transitions()));
+    }
+
+    public Cover build() {
         Map<CoverMode, Integer> alike = new LinkedHashMap<>();
         Map<Integer, Integer> modeOf = new HashMap<>();
         for (int mode : modes) {
             Interruption.poll();
             modeOf.put(mode, alike.computeIfAbsent(modeOf(mode), _ -> alike.size()));
-        }
-        if (!places.interfaces.isEmpty()
-                && alike.keySet().stream().anyMatch(mode -> ModeTransitions.forceEachOther(mode.transitions()))) {
-            return Optional.empty();
         }
         BitSet entries = new BitSet();
         modes.stream()
@@ -152,7 +153,7 @@ public final class CoverBuilder {
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
         CoverNet net = new CoverNet(
                 line.model().rules(), places.tokenLimits, List.copyOf(alike.keySet()), entries, switchesOf(modeOf));
-        return Optional.of(new Cover(net, modeOf, ports));
+        return new Cover(net, modeOf, ports);
     }
 
     private CoverMode modeOf(int mode) {

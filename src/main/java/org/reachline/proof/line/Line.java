@@ -134,6 +134,10 @@ public final class Line {
         return stationOfPlace.length;
     }
 
+    public int stationOfPlace(int place) {
+        return stationOfPlace[place];
+    }
+
     public List<LineMode> modes() {
         return Collections.unmodifiableList(modes);
     }

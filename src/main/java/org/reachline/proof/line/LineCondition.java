@@ -20,6 +20,10 @@ public sealed interface LineCondition {
 
     record Junction(boolean needsAll, List<LineCondition> operands) implements LineCondition {}
 
+    static LineCondition constant(boolean value) {
+        return value ? TRUE : FALSE;
+    }
+
     /** Takes a formula in which no comparison is constant. */
     static LineCondition of(Formula formula, IntUnaryOperator stationOfPlace) {
         return switch (formula) {

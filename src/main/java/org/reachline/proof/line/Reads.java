@@ -8,6 +8,12 @@ import org.reachline.model.StateFormula.Fires;
 public record Reads(List<LineCondition> conditions, List<Fires> steps) {
     public static final Reads NOTHING = new Reads(List.of(), List.of());
 
+    public static Reads allOf(List<Reads> some) {
+        return new Reads(
+                some.stream().flatMap(reads -> reads.conditions.stream()).toList(),
+                some.stream().flatMap(reads -> reads.steps.stream()).toList());
+    }
+
     /** Returns a new set of the stations that it reads in some modes. */
     public BitSet stations(Line line, List<Integer> modes) {
         BitSet stations = new BitSet();

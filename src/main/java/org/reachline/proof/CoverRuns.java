@@ -1,0 +1,95 @@
+package org.reachline.proof;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.reachline.decide.Resources;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Store;
+import org.reachline.proof.cover.CoverNet;
+import org.reachline.proof.cover.CoverQuery;
+import org.reachline.proof.cover.CoverSearch;
+import org.reachline.proof.cover.InterfaceQuery;
+
+/**
+ * Answers queries on covers, each once for a model, and from the store if an earlier check has. A search that meets its budget leaves
+ * nothing in the store. Thread-safe.
+ */
+final class CoverRuns {
+    /** A search that ends within this much work is quicker than a look into the store. */
+    private static final long TRIFLING_WORK = 30_000;
+
+    private final Resources resources;
+    private final Map<Job, Run> runs = new ConcurrentHashMap<>();
+
+    /** @param fromStore whether an earlier check has found it */
+    record Solved<A>(A answer, boolean fromStore) {}
+
+    private record Job(CoverNet net, CoverQuery<?> query) {}
+
+    private static final class Run {
+        final ReentrantLock lock = new ReentrantLock();
+
+        @Nullable
+        Solved<?> solved;
+        /** The largest budget that has been too small. */
+        long spentInVain;
+    }
+
+    CoverRuns(Resources resources) {
+        this.resources = resources;
+    }
+
+    /** Returns nothing if the budget or the memory is too small. */
+    <A> Optional<Solved<A>> solve(CoverNet net, CoverQuery<A> query, long mostWork) {
+        Run run = runs.computeIfAbsent(new Job(net, query), _ -> new Run());
+        run.lock.lock();
+        try {
+            if (run.solved == null && mostWork > run.spentInVain) {
+                run.solved = solveAnew(net, query, mostWork).orElse(null);
+                run.spentInVain = mostWork;
+            }
+            return Optional.ofNullable(run.solved)
+                    .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore()));
+        } finally {
+            run.lock.unlock();
+        }
+    }
+
+    /** An interface is always stored, so that a result can tell which stations are unchanged. */
+    private <A> Optional<Solved<A>> solveAnew(CoverNet net, CoverQuery<A> query, long mostWork) {
+        Store store = resources.store();
+        if (store.equals(Store.NONE)) {
+            return search(net, query, mostWork);
+        }
+        Optional<Solved<A>> quick =
+                query instanceof InterfaceQuery ? Optional.empty() : search(net, query, TRIFLING_WORK);
+        if (quick.isPresent()) {
+            return quick;
+        }
+        byte[] key = CoverKeys.of(net, query);
+        Optional<byte[]> stored = store.get(key);
+        if (stored.isPresent()) {
+            return Optional.of(new Solved<>(Cbor.read(stored.orElseThrow(), query.answerType()), true));
+        }
+        Optional<Solved<A>> found = search(net, query, mostWork);
+        found.ifPresent(whole -> store.put(key, Cbor.write(whole.answer())));
+        return found;
+    }
+
+    private <A> Optional<Solved<A>> search(CoverNet net, CoverQuery<A> query, long mostWork) {
+        try (MemoryAccount memory = resources.memory().newAccount()) {
+            CoverSearch search = new CoverSearch(net, memory, mostWork);
+            long began = System.nanoTime(); //DEBUG
+            try { //DEBUG
+            return Optional.of(new Solved<>(query.answer(search), false));
+            } finally { if (Boolean.getBoolean("proofs") && search.work() > Long.getLong("min", 0)) System.err.println("  " + query.getClass().getSimpleName() + " places " + net.tokenLimits().size() + " modes " + net.modes().size() + " markings " + search.markings() + " work " + search.work() + " MB " + (memory.heldBytes() >> 20) + " ms " + (System.nanoTime() - began) / 1000000); } //DEBUG
+        } catch (NoVerdictException tooLarge) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package org.reachline.proof;
+
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.reachline.model.ordering.StrongParts;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.Station;
+
+/**
+ * Rules out from the nets' structure that a path with finitely many states has infinitely many steps in one instant, whatever switches come
+ * between them.
+ *
+ * <p>Such a path ends up in one strongly connected part of the modes. There it is a path of one {@link UnitedNet}, if no switch that keeps
+ * nothing can come again and again, and no station that a switch starts afresh can then move at once.
+ */
+final class InstantLoops {
+    private InstantLoops() {}
+
+    /** Returns false if it cannot tell. */
+    static boolean areRuledOut(Line line, List<Integer> modes, List<LineSwitch> switches) {
+        List<LineSwitch> keeping =
+                switches.stream().filter(LineSwitch::keepsAnything).toList();
+        MutableGraph<Integer> carrying = graphOf(modes, keeping);
+        return !mayStartAgainAndAgain(line, modes, switches, carrying)
+                && StrongParts.of(carrying).stream().allMatch(part -> areRuledOutWithin(line, part, keeping));
+    }
+
+    private static MutableGraph<Integer> graphOf(List<Integer> modes, List<LineSwitch> switches) {
+        MutableGraph<Integer> graph =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+        modes.forEach(graph::addNode);
+        switches.forEach(change -> graph.putEdge(change.source(), change.target()));
+        return graph;
+    }
+
+    /** Whether the switches that keep nothing can form a loop, each opening in the instant in which the one before has started the line. */
+    private static boolean mayStartAgainAndAgain(
+            Line line, List<Integer> modes, List<LineSwitch> switches, MutableGraph<Integer> carrying) {
+        List<LineSwitch> starting =
+                switches.stream().filter(change -> !change.keepsAnything()).toList();
+        MutableGraph<Integer> restarts = graphOf(modes, List.of());
+        for (int entry : starting.stream().map(LineSwitch::target).distinct().toList()) {
+            Set<Integer> reached = Graphs.reachableNodes(carrying, entry);
+            BitSet everyPlace = new BitSet();
+            everyPlace.set(0, line.placeCount());
+            UnitedNet.FirstInstant instant = new UnitedNet(line, reached).afterStartOf(everyPlace);
+            starting.stream()
+                    .filter(change -> reached.contains(change.source())
+                            && instant.mayBe(true, change.guard().whole()))
+                    .forEach(change -> restarts.putEdge(entry, change.target()));
+        }
+        return Graphs.hasCycle(restarts);
+    }
+
+    private static boolean areRuledOutWithin(Line line, Set<Integer> part, List<LineSwitch> switches) {
+        BitSet restarted = new BitSet();
+        for (LineSwitch change : switches) {
+            if (part.contains(change.source()) && part.contains(change.target())) {
+                line.mode(change.target()).stations().stream()
+                        .filter(station -> !change.keeps(line.stations().get(station)))
+                        .forEach(restarted::set);
+            }
+        }
+        UnitedNet net = new UnitedNet(line, part);
+        for (Station station : restarted.stream().mapToObj(line.stations()::get).toList()) {
+            BitSet places = new BitSet();
+            places.set(station.firstPlace(), station.endPlace());
+            if (net.afterStartOf(places).mayChange(places)) {
+                return false;
+            }
+        }
+        return net.hasNoInstantLoop();
+    }
+}

@@ -1,0 +1,119 @@
+package org.reachline.proof;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.reachline.decide.Board;
+import org.reachline.decide.Decider;
+import org.reachline.decide.Resources;
+import org.reachline.model.ordering.DisjointSets;
+import org.reachline.proof.line.Boundaries;
+import org.reachline.proof.line.Boundary;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.LineSwitch;
+
+/**
+ * Passes what can be proved without exploring the whole model: on single stations, on their neighbours' interfaces, and on the whole line
+ * with each large station replaced by its interface. It never fails a question. It makes a pass for each {@link Effort}, while a required
+ * question is open.
+ */
+public final class Ladder implements Decider {
+    @Override
+    public void decide(Board board, Resources resources) {
+        if (!board.isDecided()) {
+            new Climb(board, resources).run();
+        }
+    }
+
+    /** One call's work. */
+    private static final class Climb {
+        private final Board board;
+        private final Resources resources;
+        private final List<ModeCluster> clusters;
+        private final List<AssumptionProofs> assumptions;
+        private final SafetyProofs safety;
+        private final TimeProofs time;
+        private final List<PathGoal> pathGoals;
+
+        Climb(Board board, Resources resources) {
+            this.board = board;
+            this.resources = resources;
+            Line line = new Line(board.questions().model());
+            List<Boundary> boundaries = Boundaries.of(line);
+            CoverRuns runs = new CoverRuns(resources);
+            clusters = joinedModes(line).stream()
+                    .map(modes -> new ModeCluster(board, line, boundaries, modes, runs))
+                    .toList();
+            Map<Cover.Port, Set<BitSet>> guess = ArrivalGuess.of(line, boundaries);
+            assumptions = clusters.stream()
+                    .map(cluster -> new AssumptionProofs(cluster, guess))
+                    .toList();
+            safety = new SafetyProofs(board, line);
+            time = new TimeProofs(board, line);
+            pathGoals = PathGoals.of(board, line);
+        }
+
+        private static List<List<Integer>> joinedModes(Line line) {
+            DisjointSets joined = new DisjointSets(line.modes().size());
+            line.switches().stream()
+                    .filter(LineSwitch::keepsAnything)
+                    .forEach(change -> joined.join(change.source(), change.target()));
+            return List.copyOf(IntStream.range(0, line.modes().size())
+                    .boxed()
+                    .collect(groupingBy(joined::leastWith, TreeMap::new, toList()))
+                    .values());
+        }
+
+        void run() {
+            for (Effort effort : Effort.values()) {
+                if (board.isDecided()) {
+                    return;
+                }
+                doAll(IntStream.range(0, clusters.size())
+                        .<Runnable>mapToObj(index -> () -> proveLemmas(index, effort))
+                        .toList());
+                safety.postUnenteredModes();
+                List<Runnable> work = new ArrayList<>();
+                WaitProof.forOpenProperties(board, clusters).forEach(proof -> work.add(() -> proof.prove(effort, time)));
+                Map<PathGoal, BitSet> known;
+                do {
+                    known = winningEntries();
+                    Map<PathGoal, BitSet> goals = known;
+                    clusters.forEach(cluster -> work.add(new PathProofs(cluster, goals, time, effort)::prove));
+                    doAll(work);
+                    work.clear();
+                } while (!known.equals(winningEntries()) && !board.isDecided());
+            }
+        }
+
+        private void proveLemmas(int index, Effort effort) {
+            ModeCluster cluster = clusters.get(index);
+            assumptions.get(index).prove(effort);
+            safety.prove(cluster, effort);
+            BoundProofs.prove(board, cluster, effort);
+            time.prove(cluster);
+        }
+
+        private Map<PathGoal, BitSet> winningEntries() {
+            Map<PathGoal, BitSet> entries = new LinkedHashMap<>();
+            pathGoals.forEach(goal -> entries.put(goal, goal.winningEntries()));
+            return entries;
+        }
+
+        private void doAll(List<Runnable> work) {
+            var _ = resources.map(work, piece -> {
+                piece.run();
+                return true;
+            });
+        }
+    }
+}

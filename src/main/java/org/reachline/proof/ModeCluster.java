@@ -1,0 +1,142 @@
+package org.reachline.proof;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.reachline.decide.Board;
+import org.reachline.proof.cover.CoverQuery;
+import org.reachline.proof.cover.InterfaceQuery;
+import org.reachline.proof.line.Boundary;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.Lemmas;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.StationInterface;
+
+/**
+ * Some modes that are proved together, since switches carry state among them and to no other. It has their stations' interfaces, and what
+ * is proved of them so far. Thread-safe, but only one thread at a time adds lemmas.
+ */
+final class ModeCluster {
+    /** A station with more phases gains nothing from an interface. */
+    private static final int MOST_PHASES = 100;
+
+    private static final long INTERFACE_WORK = 5_000_000;
+
+    final Line line;
+    final List<Boundary> boundaries;
+    final List<Integer> modes;
+    final Rungs rungs;
+
+    /** All are proved. */
+    volatile Lemmas lemmas = Lemmas.NONE;
+
+    /** The stations whose places are proved to be bounded. Whoever adds lemmas adds to it. */
+    final BitSet bounded = new BitSet();
+
+    private final Board board;
+    private final CoverRuns runs;
+    private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
+    private final List<Excess> excesses = new CopyOnWriteArrayList<>();
+
+    /** All that an interface rests on. */
+    private record Source(Boundary boundary, Lemmas lemmas) {}
+
+    /** A kind of query whose search has passed its budget on a rung. */
+    private record Excess(Class<?> kind, Rung rung) {}
+
+    ModeCluster(Board board, Line line, List<Boundary> boundaries, List<Integer> modes, CoverRuns runs) {
+        this.board = board;
+        this.line = line;
+        this.boundaries = boundaries;
+        this.modes = modes;
+        this.runs = runs;
+        rungs = new Rungs(line, modes);
+    }
+
+    /** Returns the cluster of all modes, with all lemmas of those that it is made of. */
+    static ModeCluster unionOf(List<ModeCluster> all) {
+        ModeCluster first = all.getFirst();
+        if (all.size() == 1) {
+            return first;
+        }
+        ModeCluster union = new ModeCluster(
+                first.board,
+                first.line,
+                first.boundaries,
+                all.stream().flatMap(some -> some.modes.stream()).sorted().toList(),
+                first.runs);
+        union.lemmas = all.stream().map(some -> some.lemmas).reduce(Lemmas.NONE, Lemmas::and);
+        return union;
+    }
+
+    /** Whether a kind of query is worth trying on a rung, after what others have cost. */
+    boolean mayFit(Class<?> kind, Rung rung) {
+        return excesses.stream().noneMatch(known -> known.kind == kind && rung.isHarderThan(known.rung));
+    }
+
+    /** Returns nothing if the search passes the rung's budget. */
+    <A> Optional<A> ask(Cover cover, CoverQuery<A> query, Rung rung) {
+        Optional<A> answer = runs.solve(cover.net(), query, rung.mostWork()).map(CoverRuns.Solved::answer);
+        if (Boolean.getBoolean("proofs")) System.err.println(modes.getFirst() + " " + rung + " " + query.getClass().getSimpleName() + " -> " + answer); //DEBUG
+        if (answer.isEmpty()) {
+            excesses.add(new Excess(query.getClass(), rung));
+        }
+        return answer;
+    }
+
+    CoverBuilder newCover(Rung rung, Reads reads) {
+        return newCover(rung, reads, lemmas);
+    }
+
+    /** Begins a cover whose interfaces also show what a question reads. It is sure to be built. */
+    CoverBuilder newCover(Rung rung, Reads reads, Lemmas granted) {
+        BitSet exact = (BitSet) rung.stations().clone();
+        Map<Integer, StationInterface> faces = new HashMap<>();
+        rung.stations().stream()
+                .filter(station ->
+                        !rung.exact().get(station) && line.stations().get(station).composite())
+                .forEach(station -> interfaceOf(boundaries.get(station).showing(reads, line), granted)
+                        .ifPresent(face -> faces.put(station, face)));
+        faces.keySet().forEach(exact::clear);
+        if (faces.values().stream().anyMatch(StationInterface::relaysEvents)
+                && new CoverBuilder(line, boundaries, modes, exact, faces, granted).hasEdgesThatForceEachOther()) {
+            faces.values().removeIf(StationInterface::relaysEvents);
+            exact.or(rung.stations());
+            faces.keySet().forEach(exact::clear);
+        }
+        return new CoverBuilder(line, boundaries, modes, exact, faces, granted);
+    }
+
+    private Optional<StationInterface> interfaceOf(Boundary boundary, Lemmas granted) {
+        Source source = new Source(boundary, granted.about(boundary.station().index()));
+        Optional<StationInterface> known = interfaces.get(source);
+        if (known == null) {
+            known = infer(source);
+            interfaces.put(source, known);
+        }
+        return known;
+    }
+
+    private Optional<StationInterface> infer(Source source) {
+        BitSet alone = new BitSet();
+        alone.set(source.boundary.station().index());
+        CoverBuilder builder = new CoverBuilder(line, boundaries, modes, alone, Map.of(), source.lemmas);
+        builder.watch(source.boundary);
+        Cover cover = builder.build();
+        return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES), INTERFACE_WORK)
+                .map(solved -> {
+                    if (Boolean.getBoolean("proofs")) System.err.println(source.boundary.station().name() + " " + solved.answer().phases().size() + " phases " + (Boolean.getBoolean("faces") ? solved.answer() : "")); //DEBUG
+                    modes.stream()
+                            .filter(mode -> line.mode(mode).stations().intersects(alone))
+                            .forEach(mode -> board.noteReuse(
+                                    mode, source.boundary.station().name(), solved.fromStore()));
+                    return new StationInterface(source.boundary, solved.answer(), cover.modeOf());
+                });
+    }
+}

@@ -1,0 +1,45 @@
+package org.reachline.proof;
+
+import java.util.BitSet;
+import java.util.List;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.Reads;
+
+/** Something that each reachable state of one mode must keep, or each of its steps. */
+record Obligation(int mode, Subject subject) {
+    /** Is equal in all modes that ask the same. */
+    sealed interface Subject {
+        Reads reads();
+
+        /** Returns the stations that its proof begins with. */
+        BitSet home(Line line, List<Integer> modes);
+    }
+
+    record Always(LineCondition condition) implements Subject {
+        @Override
+        public Reads reads() {
+            return new Reads(List.of(condition), List.of());
+        }
+
+        @Override
+        public BitSet home(Line line, List<Integer> modes) {
+            return condition.readStations();
+        }
+    }
+
+    /** A step with a transition that sends has one that takes. So without any that take, none that sends ever fires. */
+    record Taken(Fires sending, Fires taking) implements Subject {
+        @Override
+        public Reads reads() {
+            return new Reads(List.of(), List.of(sending, taking));
+        }
+
+        @Override
+        public BitSet home(Line line, List<Integer> modes) {
+            BitSet receivers = new Reads(List.of(), List.of(taking)).stations(line, modes);
+            return receivers.isEmpty() ? reads().stations(line, modes) : receivers;
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package org.reachline.proof;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.reachline.decide.Board;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.StateFormula;
+
+/**
+ * A formula about paths that some questions need, in one mode each or in several. It collects the modes for which it is proved, and passes
+ * each question that has all of its own. Thread-safe.
+ */
+final class PathGoal {
+    final Kind kind;
+    /** Means something only for a {@link Kind#FORMULA}. */
+    final StateFormula formula;
+
+    final ClaimScope scope;
+
+    private final Board board;
+    /** The modes in which each question needs it. */
+    private final Map<Question, List<Integer>> needs;
+    /** The modes in which only the declared state needs it. Elsewhere all states do. */
+    private final BitSet onlyDeclared;
+
+    private final BitSet proved = new BitSet();
+    /** The entries from whose declared states the {@link #reachability} holds. */
+    private final BitSet winningEntries = new BitSet();
+
+    enum Kind {
+        FORMULA,
+        /** Some path fires a transition that falls due. */
+        MOVES_AGAIN,
+        /** Some step or switch leaves the state. */
+        HAS_EDGE,
+        /** Some step leaves the state, or an urgent switch. */
+        HAS_STEP
+    }
+
+    PathGoal(
+            Board board,
+            Kind kind,
+            StateFormula formula,
+            ClaimScope scope,
+            Map<Question, List<Integer>> needs,
+            BitSet onlyDeclared) {
+        this.board = board;
+        this.kind = kind;
+        this.formula = formula;
+        this.scope = scope;
+        this.needs = needs;
+        this.onlyDeclared = onlyDeclared;
+    }
+
+    boolean takesSwitches() {
+        return !scope.isLocal() && kind != Kind.HAS_STEP;
+    }
+
+    boolean isRequired() {
+        return needs.keySet().stream().anyMatch(board.questions()::isRequired);
+    }
+
+    /** Returns the one {@code EF} or {@code E[a U b]} of a formula whose paths may lead into other clusters, if it has just one. */
+    StateFormula.@Nullable ExistsUntil reachability() {
+        List<StateFormula> all = formula.parts()
+                .filter(StateFormula.ExistsUntil.class::isInstance)
+                .toList();
+        return takesSwitches() && all.size() == 1 ? (StateFormula.ExistsUntil) all.getFirst() : null;
+    }
+
+    /** Returns those of some modes in which an open question lacks it. */
+    synchronized List<Integer> wantedAmong(List<Integer> modes) {
+        BitSet wanted = new BitSet();
+        needs.forEach((question, own) -> {
+            if (board.isOpen(question)) {
+                own.stream().filter(mode -> !isSettled(mode)).forEach(wanted::set);
+            }
+        });
+        return modes.stream().filter(wanted::get).toList();
+    }
+
+    private boolean isSettled(int mode) {
+        return proved.get(mode) || board.isNeverEntered(mode);
+    }
+
+    /** Whether its question is about the initial state, so that the entries of other clusters matter though none of their modes does. */
+    synchronized boolean needsOtherEntries() {
+        return reachability() != null && needs.keySet().stream().anyMatch(board::isOpen);
+    }
+
+    synchronized void post(BitSet everywhere, BitSet declared, String words) {
+        proved.or(everywhere);
+        declared.stream().filter(onlyDeclared::get).forEach(proved::set);
+        needs.forEach((question, own) -> {
+            if (own.stream().allMatch(this::isSettled) && board.isOpen(question)) {
+                board.pass(question, new Ruling.Passed(words));
+            }
+        });
+    }
+
+    synchronized BitSet winningEntries() {
+        return (BitSet) winningEntries.clone();
+    }
+
+    synchronized void addWinningEntries(BitSet entries) {
+        winningEntries.or(entries);
+    }
+}

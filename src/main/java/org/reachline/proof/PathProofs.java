@@ -1,0 +1,158 @@
+package org.reachline.proof;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.reachline.model.StateFormula;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.cover.PathFormula;
+import org.reachline.proof.cover.PathQuery;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.Reads;
+
+/**
+ * Proves {@link PathGoal}s in one cluster: each on its own stations, then all together on the line's plain interfaces, and what is left on
+ * covers of its own. One thread uses it at a time.
+ *
+ * <p>A step that an interface hides takes two games. The line can force an event into the station, and after it the station can reach the
+ * step whatever the line does.
+ */
+final class PathProofs {
+    private final ModeCluster cluster;
+    private final TimeProofs time;
+    private final Effort effort;
+    /** The goals, each with the entries that were known to win when this pass began. */
+    private final Map<PathGoal, BitSet> goals;
+
+    private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
+
+    PathProofs(ModeCluster cluster, Map<PathGoal, BitSet> goals, TimeProofs time, Effort effort) {
+        this.cluster = cluster;
+        this.goals = goals;
+        this.time = time;
+        this.effort = effort;
+    }
+
+    void prove() {
+        Map<PathGoal, Reads> reads = new HashMap<>();
+        for (PathGoal goal : goals.keySet()) {
+            Reads own = ClaimForms.readsOf(List.of(goal.formula), cluster.line, cluster.modes);
+            reads.put(goal, own);
+            if (effort == Effort.SLICES && goal.kind == PathGoal.Kind.FORMULA) {
+                cluster.rungs.slices(own.stations(cluster.line, cluster.modes), effort).stream()
+                        .limit(1)
+                        .forEach(alone -> attempt(alone, List.of(goal), withFairLines(own, goal)));
+            }
+        }
+        List<Rung> plainLines = cluster.rungs.lines(new BitSet(), effort);
+        plainLines.stream().limit(1).forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
+        for (PathGoal goal : goals.keySet()) {
+            Reads own = reads.getOrDefault(goal, Reads.NOTHING);
+            if (goal.kind == PathGoal.Kind.FORMULA && effort != Effort.SLICES) {
+                cluster.rungs
+                        .all(own.stations(cluster.line, cluster.modes), effort)
+                        .forEach(rung -> attempt(rung, List.of(goal), withFairLines(own, goal)));
+            }
+        }
+        List<PathGoal> builtIn = goals.keySet().stream()
+                .filter(goal -> goal.kind != PathGoal.Kind.FORMULA)
+                .toList();
+        if (effort != Effort.SLICES) {
+            cluster.rungs.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
+        }
+        plainLines.stream().skip(1).forEach(line -> attempt(line, builtIn, Reads.NOTHING));
+    }
+
+    private static Reads withFairLines(Reads reads, PathGoal goal) {
+        return FairLines.addTo(reads, goal.scope);
+    }
+
+    private Rung alone(int station) {
+        BitSet own = new BitSet();
+        own.set(station);
+        return new Rung("one station alone", own, own, PathQuery.MANY_ZONES, effort.sliceWork);
+    }
+
+    private boolean isWanted(PathGoal goal) {
+        return !goal.wantedAmong(cluster.modes).isEmpty()
+                || (goal.needsOtherEntries()
+                        && cluster.modes.stream()
+                                .anyMatch(mode -> cluster.line.isEntry(mode)
+                                        && !goal.winningEntries().get(mode)));
+    }
+
+    /** A goal that only warnings need is judged if a search is made for others. */
+    private void attempt(Rung rung, List<PathGoal> some, Reads reads) {
+        List<PathGoal> open = some.stream().filter(this::isWanted).toList();
+        if (open.stream().noneMatch(PathGoal::isRequired) || !cluster.mayFit(PathQuery.class, rung)) {
+            return;
+        }
+        CoverBuilder builder = cluster.newCover(rung, reads);
+        builder.timeDivergesIn(time::timeDiverges);
+        if (open.stream().anyMatch(PathGoal::takesSwitches)) {
+            builder.have(CoverBuilder.Switches.WITH_EXITS);
+        }
+        List<PathQuery.Asked> asked = new ArrayList<>();
+        for (PathGoal goal : open) {
+            PathTranslator translator = new PathTranslator(
+                    cluster, builder, goal, goals.getOrDefault(goal, new BitSet()), time, this::substitutesFor);
+            StateFormula reachability = goal.reachability();
+            asked.add(new PathQuery.Asked(translator.whole(), goal.takesSwitches()));
+            asked.add(new PathQuery.Asked(
+                    reachability == null ? new PathFormula.Unknown() : translator.translate(reachability, true), true));
+        }
+        Cover cover = builder.build();
+        cluster.ask(cover, new PathQuery(asked, rung.mostZones()), rung).ifPresent(proofs -> {
+            for (int index = 0; index < open.size(); index++) {
+                open.get(index).addWinningEntries(modesOf(proofs.atEntry().get(2 * index + 1), cover));
+                open.get(index)
+                        .post(
+                                modesOf(proofs.everywhere().get(2 * index), cover),
+                                modesOf(proofs.atEntry().get(2 * index), cover),
+                                rung.words());
+            }
+        });
+    }
+
+    private BitSet modesOf(BitSet coverModes, Cover cover) {
+        BitSet modes = new BitSet();
+        cluster.modes.stream().filter(mode -> coverModes.get(cover.modeOf(mode))).forEach(modes::set);
+        return modes;
+    }
+
+    private List<Fires> substitutesFor(Fires steps) {
+        return substitutes.computeIfAbsent(
+                steps,
+                _ -> new Reads(List.of(), List.of(steps))
+                        .stations(cluster.line, cluster.modes).stream()
+                                .boxed()
+                                .flatMap(station -> winningInputs(station, steps).stream())
+                                .toList());
+    }
+
+    /** Returns a station's inputs, each in the modes where the station can lead it on to one of some steps. */
+    private List<Fires> winningInputs(int station, Fires steps) {
+        List<Fires> inputs = cluster.boundaries.get(station).inputs();
+        Rung rung = alone(station);
+        CoverBuilder builder = cluster.newCover(rung, Reads.NOTHING);
+        builder.timeDivergesIn(time::timeDiverges);
+        List<Integer> goal = List.of(builder.signal(steps).orElseThrow());
+        List<PathQuery.Asked> asked = inputs.stream()
+                .map(input -> new PathQuery.Asked(
+                        new PathFormula.CanReachAfter(builder.signal(input).orElseThrow(), goal), false))
+                .toList();
+        Cover cover = builder.build();
+        Optional<PathQuery.Proofs> proofs = cluster.ask(cover, new PathQuery(asked, rung.mostZones()), rung);
+        return proofs.stream()
+                .flatMap(known -> IntStream.range(0, inputs.size())
+                        .mapToObj(input -> inputs.get(input)
+                                .onlyIn(modesOf(known.everywhere().get(input), cover)::get)))
+                .filter(winning -> !winning.isEmpty())
+                .toList();
+    }
+}

@@ -1,0 +1,26 @@
+package org.reachline.proof;
+
+import java.util.BitSet;
+
+/**
+ * One way to cover a line for a question.
+ *
+ * @param words tell the user how a verdict was proved
+ * @param exact the stations that are there as they are
+ * @param stations all that are there. The others of them are there as their interfaces, if they have any.
+ * @param mostZones of one marking, before they become a hull
+ * @param mostWork the budget of one search
+ */
+record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
+    /** Whether a search on it is bound to pass its budget, if one on another has. */
+    boolean isHarderThan(Rung other) {
+        return holdsAll(exact, other.exact)
+                && holdsAll(stations, other.stations)
+                && mostZones >= other.mostZones
+                && mostWork <= other.mostWork;
+    }
+
+    private static boolean holdsAll(BitSet set, BitSet others) {
+        return others.stream().allMatch(set::get);
+    }
+}

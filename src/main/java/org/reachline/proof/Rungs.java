@@ -1,0 +1,124 @@
+package org.reachline.proof;
+
+import static org.reachline.proof.cover.CoverQuery.MANY_ZONES;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.LineMode;
+
+/** Chooses the rungs for a question in some modes, cheapest first, by which stations read and drive which. Immutable. */
+final class Rungs {
+    /** Slices grow by so many layers of neighbours at most. */
+    private static final int MOST_LAYERS = 6;
+
+    final BitSet stations = new BitSet();
+
+    private final BitSet composite = new BitSet();
+    /** By station, those that its guards read, and those that send it events. */
+    private final List<BitSet> reads;
+
+    private final List<BitSet> drivers;
+    private final boolean timed;
+
+    Rungs(Line line, List<Integer> modes) {
+        reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
+        drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
+        modes.stream().map(line::mode).forEach(this::add);
+        stations.stream().filter(index -> line.stations().get(index).composite()).forEach(composite::set);
+        timed = modes.stream()
+                .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
+                .anyMatch(stop -> stop > 0);
+    }
+
+    private void add(LineMode mode) {
+        stations.or(mode.stations());
+        for (int index = 0; index < mode.stationOf().length; index++) {
+            int station = mode.stationOf()[index];
+            mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
+            mode.net().transitions().get(index).triggers().stream()
+                    .flatMap(List::stream)
+                    .forEach(driver -> drivers.get(station).set(mode.stationOf()[driver]));
+        }
+    }
+
+    /** Returns all rungs for a question that reads some stations. */
+    List<Rung> all(BitSet own, Effort effort) {
+        return Stream.concat(slices(own, effort).stream(), lines(own, effort).stream())
+                .toList();
+    }
+
+    /** The first has just the question's own stations. Several large ones are too many to have exactly. */
+    List<Rung> slices(BitSet own, Effort effort) {
+        return slices(compositeOf(own).cardinality() > 1 ? new BitSet() : own, own, effort);
+    }
+
+    List<Rung> slices(BitSet exact, BitSet own, Effort effort) {
+        Set<BitSet> slices = new LinkedHashSet<>();
+        grow(own, List.of(reads), slices);
+        slices.add(withNeighbours(own, List.of(drivers)));
+        grow(own, List.of(reads, drivers), slices);
+        List<Rung> rungs = new ArrayList<>();
+        for (BitSet slice : slices) {
+            boolean alone = slice.equals(own);
+            boolean small = slice.cardinality() < stations.cardinality() - (alone || stations.cardinality() < 4 ? 0 : 1);
+            if (small || (alone && timed)) {
+                String words = own.cardinality() == 1 ? "its station" : "its stations";
+                rungs.add(new Rung(
+                        words + (alone ? " alone" : " and the neighbours"),
+                        exact,
+                        slice,
+                        MANY_ZONES,
+                        effort.sliceWork));
+            }
+        }
+        return rungs;
+    }
+
+    private static void grow(BitSet own, List<List<BitSet>> relations, Set<BitSet> slices) {
+        BitSet slice = own;
+        for (int layer = 0; layer <= MOST_LAYERS; layer++) {
+            slices.add(slice);
+            slice = withNeighbours(slice, relations);
+        }
+    }
+
+    private static BitSet withNeighbours(BitSet some, List<List<BitSet>> relations) {
+        BitSet more = (BitSet) some.clone();
+        relations.forEach(relation -> some.stream().mapToObj(relation::get).forEach(more::or));
+        return more;
+    }
+
+    /** Returns the rungs that have all stations. Without timers or interfaces there are none, since the exact engines do that better. */
+    List<Rung> lines(BitSet own, Effort effort) {
+        Set<Rung> rungs = new LinkedHashSet<>();
+        if (effort.lineWork > 0 && (timed || !composite.isEmpty())) {
+            rungs.add(line(new BitSet(), 1, effort.lineWork));
+            if (compositeOf(own).cardinality() == 1) {
+                rungs.add(line(compositeOf(own), 1, Math.min(effort.lineWork, 10 * Effort.LINE.lineWork)));
+            }
+        }
+        if (effort.preciseWork > 0 && timed) {
+            rungs.add(line(new BitSet(), MANY_ZONES, effort.preciseWork));
+            rungs.add(line(composite, composite.isEmpty() ? MANY_ZONES : 1, effort.preciseWork));
+            rungs.add(line(composite, MANY_ZONES, effort.preciseWork));
+        }
+        return List.copyOf(rungs);
+    }
+
+    private Rung line(BitSet exact, int mostZones, long mostWork) {
+        String words = exact.equals(composite) ? "the whole line" : "the whole line on interfaces";
+        return new Rung(words, exact, stations, mostZones, mostWork);
+    }
+
+    private BitSet compositeOf(BitSet some) {
+        BitSet both = (BitSet) some.clone();
+        both.and(composite);
+        return both;
+    }
+}

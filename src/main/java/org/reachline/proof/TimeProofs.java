@@ -1,0 +1,78 @@
+package org.reachline.proof;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.reachline.decide.Board;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
+import org.reachline.model.Configuration;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.LineSwitch;
+import org.reachline.semantics.warning.TimeLockProof;
+
+/** Proves from the nets' structure that time goes on. That holds only among finitely many states, so it waits for the bounds. Thread-safe. */
+final class TimeProofs {
+    static final String BY_STRUCTURE = "the structure of the nets";
+
+    private final Board board;
+    private final Line line;
+    private final Map<Integer, Boolean> lockFree = new ConcurrentHashMap<>();
+    private final Map<List<?>, Boolean> loopFree = new ConcurrentHashMap<>();
+
+    TimeProofs(Board board, Line line) {
+        this.board = board;
+        this.line = line;
+    }
+
+    /** Posts the modes without a time lock, and those without a cycle in no time. */
+    void prove(ModeCluster cluster) {
+        boolean noLoops = rulesOutInstantLoops(cluster.modes, _ -> true);
+        for (int mode : cluster.modes) {
+            if (noLoops || !hasTimers(mode) || rulesOutInstantLoops(List.of(mode), _ -> false)) {
+                lockFree.put(mode, true);
+                board.pass(new Question.NoZeroTimeCycle(mode), new Ruling.Passed(BY_STRUCTURE));
+            }
+            if (!hasTimers(mode) || timeDiverges(mode)) {
+                board.pass(new Question.NoTimeLock(mode), new Ruling.Passed(BY_STRUCTURE));
+            }
+        }
+    }
+
+    /** Whether time passes beyond all bounds in each run of a mode's steps that fires only what is due. */
+    boolean timeDiverges(int mode) {
+        Configuration net = line.mode(mode).net();
+        return hasTimers(mode)
+                && isBounded(mode)
+                && lockFree.computeIfAbsent(
+                        mode, _ -> TimeLockProof.succeeds(net, line.model().rules(), List.of()));
+    }
+
+    /** Whether no path through some modes, and some switches among them, has infinitely many steps in one instant. */
+    boolean rulesOutInstantLoops(List<Integer> modes, Predicate<LineSwitch> followed) {
+        if (!modes.stream().allMatch(this::isBounded)) {
+            return false;
+        }
+        BitSet switches = new BitSet();
+        for (int index = 0; index < line.switches().size(); index++) {
+            LineSwitch change = line.switches().get(index);
+            switches.set(
+                    index, modes.contains(change.source()) && modes.contains(change.target()) && followed.test(change));
+        }
+        return loopFree.computeIfAbsent(
+                List.of(modes, switches),
+                _ -> InstantLoops.areRuledOut(
+                        line, modes, switches.stream().mapToObj(line.switches()::get).toList()));
+    }
+
+    private boolean hasTimers(int mode) {
+        return Arrays.stream(line.mode(mode).net().clockStops()).anyMatch(stop -> stop > 0);
+    }
+
+    private boolean isBounded(int mode) {
+        return board.bounded(mode).cardinality() == line.mode(mode).linePlaces().length;
+    }
+}

@@ -1,0 +1,235 @@
+package org.reachline.proof;
+
+import static org.reachline.proof.cover.CoverQuery.NONE;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.decide.Board;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
+import org.reachline.model.Claim;
+import org.reachline.model.StateFormula;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.StateFormula.Marking;
+import org.reachline.proof.cover.PathFormula;
+import org.reachline.proof.cover.PathQuery;
+import org.reachline.proof.cover.WaitQuery;
+import org.reachline.proof.cover.WaitSides;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.Line;
+import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.Reads;
+import org.reachline.property.WaitCarrying;
+
+/**
+ * Proves one {@code leads to} in the modes of one cluster. It bounds the times of all waits together, and then again of those whose own
+ * limits are tighter. Without a {@code within}, it is enough that every wait ends. Use once, on one thread.
+ */
+final class WaitProof {
+    private final Board board;
+    private final ModeCluster cluster;
+    private final Line line;
+    /** Has the sides and the scope that all its claims share. */
+    private final Claim.LeadsTo shared;
+
+    private final List<Integer> properties;
+    private final Reads reads;
+
+    /** The properties whose waits are proved to end in time, each with its bound if it has one. */
+    private final Map<Integer, Ruling.Passed> ending = new HashMap<>();
+
+    private final Map<Integer, Long> shortest = new HashMap<>();
+
+    private WaitProof(Board board, ModeCluster cluster, Claim.LeadsTo shared, List<Integer> properties) {
+        this.board = board;
+        this.cluster = cluster;
+        this.shared = shared;
+        this.properties = properties;
+        line = cluster.line;
+        reads = ClaimForms.readsOf(List.of(shared.trigger(), shared.response()), line, cluster.modes);
+    }
+
+    /** Returns the proofs that the open properties need. A wait of the whole graph may pass through all modes. */
+    static List<WaitProof> forOpenProperties(Board board, List<ModeCluster> clusters) {
+        List<WaitProof> proofs = new ArrayList<>();
+        ClaimForms.openFamilies(board, Claim.LeadsTo.class, WaitProof::withoutBounds)
+                .forEach((shared, all) -> {
+                    if (!isPlain(shared.trigger()) || !isPlain(shared.response())) {
+                        return;
+                    }
+                    for (ModeCluster cluster :
+                            shared.scope().isLocal() ? clusters : List.of(ModeCluster.unionOf(clusters))) {
+                        List<Integer> own = all.stream()
+                                .filter(index -> cluster.modes.stream()
+                                        .anyMatch(board.questions().claim(index).scope()::judges))
+                                .toList();
+                        if (!own.isEmpty()) {
+                            proofs.add(new WaitProof(board, cluster, shared, own));
+                        }
+                    }
+                });
+        return proofs;
+    }
+
+    private static Claim.LeadsTo withoutBounds(Claim.LeadsTo claim) {
+        return new Claim.LeadsTo(
+                claim.trigger(),
+                claim.response(),
+                Claim.LeadsTo.NO_LEAST,
+                Claim.LeadsTo.NO_LIMIT,
+                claim.scope().judgingAll());
+    }
+
+    private static boolean isPlain(StateFormula side) {
+        return side instanceof Marking || side instanceof Fires;
+    }
+
+    void prove(Effort effort, TimeProofs time) {
+        if (!time.rulesOutInstantLoops(cluster.modes, this::carries)) {
+            return;
+        }
+        List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
+        for (Rung rung : rungs) {
+            boundLongest(rung);
+            boundShortest(rung);
+        }
+        rungs.forEach(this::proveEnding);
+    }
+
+    private boolean carries(LineSwitch change) {
+        return !shared.scope().isLocal() || WaitCarrying.carries(line.model(), change.declared(), shared);
+    }
+
+    private Claim.LeadsTo claimOf(int property) {
+        return (Claim.LeadsTo) board.questions().claim(property);
+    }
+
+    private List<Integer> open(IntPredicate wanted) {
+        return properties.stream()
+                .filter(index -> wanted.test(index) && board.isOpen(new Question.PropertyHolds(index)))
+                .toList();
+    }
+
+    private void boundLongest(Rung rung) {
+        for (List<Integer> left; !(left = open(index -> !ending.containsKey(index))).isEmpty(); ) {
+            long limit = left.stream().mapToLong(index -> claimOf(index).limit()).max().orElseThrow();
+            Long time = timeOn(rung, left, false, limit);
+            if (time == null) {
+                return;
+            }
+            left.stream()
+                    .filter(index -> time <= claimOf(index).limit())
+                    .forEach(index -> ending.put(index, new Ruling.Passed(rung.words(), time, null)));
+            post();
+        }
+    }
+
+    private void boundShortest(Rung rung) {
+        for (List<Integer> left; !(left = open(this::lacksShortest)).isEmpty(); ) {
+            long least = left.stream().mapToLong(index -> claimOf(index).least()).min().orElseThrow();
+            Long time = timeOn(rung, left, true, least);
+            if (time == null) {
+                return;
+            }
+            left.stream().filter(index -> time >= claimOf(index).least()).forEach(index -> shortest.put(index, time));
+            post();
+        }
+    }
+
+    private boolean lacksShortest(int property) {
+        return claimOf(property).least() != Claim.LeadsTo.NO_LEAST && !shortest.containsKey(property);
+    }
+
+    private @Nullable Long timeOn(Rung rung, List<Integer> judged, boolean lower, long limit) {
+        if (!cluster.mayFit(WaitQuery.class, rung)) {
+            return null;
+        }
+        CoverBuilder builder = cluster.newCover(rung, reads);
+        WaitQuery query = new WaitQuery(sidesIn(builder, judged), lower, limit, rung.mostZones());
+        return cluster.ask(builder.build(), query, rung)
+                .filter(WaitQuery.TimeBound::proved)
+                .map(WaitQuery.TimeBound::time)
+                .orElse(null);
+    }
+
+    private void proveEnding(Rung rung) {
+        List<Integer> left =
+                open(index -> !ending.containsKey(index) && claimOf(index).limit() == Claim.LeadsTo.NO_LIMIT);
+        if (left.isEmpty() || !cluster.mayFit(PathQuery.class, rung)) {
+            return;
+        }
+        CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, shared.scope()));
+        PathFormula formula =
+                new PathFormula.WaitsEnd(sidesIn(builder, left), FairLines.signalsIn(builder, shared.scope()));
+        Cover cover = builder.build();
+        Optional<PathQuery.Proofs> proofs =
+                cluster.ask(cover, new PathQuery(List.of(new PathQuery.Asked(formula, true)), rung.mostZones()), rung);
+        for (int index : left) {
+            Stream<Integer> judged = cluster.modes.stream().filter(claimOf(index).scope()::judges);
+            if (proofs.isPresent()
+                    && judged.map(cover::modeOf).allMatch(proofs.get().everywhere().getFirst()::get)) {
+                ending.put(index, new Ruling.Passed(rung.words()));
+            }
+        }
+        post();
+    }
+
+    private void post() {
+        for (int index : open(own -> !lacksShortest(own))) {
+            Ruling.Passed longest = ending.get(index);
+            Long least = shortest.get(index);
+            if (longest != null) {
+                board.pass(
+                        new Question.PropertyHolds(index),
+                        new Ruling.Passed(
+                                longest.provedBy(),
+                                longest.atMost(),
+                                least == null || least == Long.MAX_VALUE ? null : least));
+            }
+        }
+    }
+
+    /** Waits begin only where some of the properties are judged. */
+    private WaitSides sidesIn(CoverBuilder builder, List<Integer> judged) {
+        IntPredicate judges =
+                mode -> judged.stream().anyMatch(index -> claimOf(index).scope().judges(mode));
+        if (!shared.scope().isLocal()) {
+            builder.have(CoverBuilder.Switches.ALL);
+        }
+        return new WaitSides(
+                builder.fact(mode -> judges.test(mode) ? stateOf(shared.trigger(), mode, true) : LineCondition.FALSE, true),
+                signalOf(shared.trigger(), builder),
+                builder.fact(mode -> stateOf(shared.response(), mode, false), false),
+                builder.fact(mode -> stateOf(shared.response(), mode, false), true),
+                signalOf(shared.response(), builder),
+                builder.fact(mode -> LineCondition.constant(isCycle(mode)), true),
+                builder.mark(this::carries));
+    }
+
+    /** @param ofStep the value for a side that is a step */
+    private LineCondition stateOf(StateFormula side, int mode, boolean ofStep) {
+        return side instanceof Marking marking
+                ? line.condition(mode, marking.formulas().get(mode))
+                : LineCondition.constant(ofStep);
+    }
+
+    private static int signalOf(StateFormula side, CoverBuilder builder) {
+        return side instanceof Fires steps ? builder.signal(steps).orElseThrow() : NONE;
+    }
+
+    private boolean isCycle(int mode) {
+        return shared.trigger() instanceof Fires trigger
+                && shared.response() instanceof Fires response
+                && Set.copyOf(trigger.transitions().get(mode))
+                        .equals(Set.copyOf(response.transitions().get(mode)));
+    }
+}

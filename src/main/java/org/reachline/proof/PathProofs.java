@@ -29,6 +29,9 @@ final class PathProofs {
     /** The goals, each with the entries that were known to win when this pass began. */
     private final Map<PathGoal, BitSet> goals;
 
+    /** An interface for a game shows each {@code anytime} step. If it hid a fault, the opponent could have that again and again. */
+    private final Reads faults;
+
     private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
 
     PathProofs(ModeCluster cluster, Map<PathGoal, BitSet> goals, TimeProofs time, Effort effort) {
@@ -36,6 +39,7 @@ final class PathProofs {
         this.goals = goals;
         this.time = time;
         this.effort = effort;
+        faults = new Reads(List.of(), List.of(cluster.line.anytimeTransitions()));
     }
 
     void prove() {
@@ -92,7 +96,7 @@ final class PathProofs {
         if (open.stream().noneMatch(PathGoal::isRequired) || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }
-        CoverBuilder builder = cluster.newCover(rung, reads);
+        CoverBuilder builder = cluster.newCover(rung, Reads.allOf(List.of(reads, faults)));
         builder.timeDivergesIn(time::timeDiverges);
         if (open.stream().anyMatch(PathGoal::takesSwitches)) {
             builder.have(CoverBuilder.Switches.WITH_EXITS);

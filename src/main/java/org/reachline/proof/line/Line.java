@@ -7,9 +7,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.Switch;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
@@ -120,6 +122,15 @@ public final class Line {
                 new Formula.And(modes.get(mode).net().transitions().get(transition).takes().stream()
                         .map(take -> new Transition.Test(take.place(), take.weight(), true).formula())
                         .toList()));
+    }
+
+    public Fires anytimeTransitions() {
+        return new Fires(model.configurations().stream()
+                .map(net -> IntStream.range(0, net.transitions().size())
+                        .filter(index -> net.transitions().get(index).anytime())
+                        .boxed()
+                        .toList())
+                .toList());
     }
 
     public Model model() {

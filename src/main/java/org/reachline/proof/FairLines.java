@@ -1,7 +1,7 @@
 package org.reachline.proof;
 
 import java.util.List;
-import org.reachline.model.ClaimScope;
+import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.line.CoverBuilder;
@@ -12,17 +12,17 @@ final class FairLines {
     private FairLines() {}
 
     /** Has the interfaces show their transitions too. */
-    static Reads addTo(Reads reads, ClaimScope scope) {
-        return Reads.allOf(List.of(reads, new Reads(List.of(), scope.fair()), new Reads(List.of(), scope.rare())));
+    static Reads addTo(Reads reads, Fairness lines) {
+        return Reads.allOf(List.of(reads, new Reads(List.of(), lines.fair()), new Reads(List.of(), lines.rare())));
     }
 
     /** Leaves out a line whose transition an interface hides. */
-    static FairSignals signalsIn(CoverBuilder builder, ClaimScope scope) {
-        return new FairSignals(signalsOf(scope.fair(), builder), signalsOf(scope.rare(), builder));
+    static FairSignals signalsIn(CoverBuilder builder, Fairness lines) {
+        return new FairSignals(signalsOf(lines.fair(), builder), signalsOf(lines.rare(), builder));
     }
 
-    private static List<Integer> signalsOf(List<Fires> lines, CoverBuilder builder) {
-        return lines.stream()
+    private static List<Integer> signalsOf(List<Fires> some, CoverBuilder builder) {
+        return some.stream()
                 .flatMapToInt(steps -> builder.signal(steps).stream())
                 .boxed()
                 .toList();

@@ -83,7 +83,11 @@ public final class Ladder implements Decider {
                         .toList());
                 safety.postUnenteredModes();
                 List<Runnable> work = new ArrayList<>();
-                WaitProof.forOpenProperties(board, clusters).forEach(proof -> work.add(() -> proof.prove(effort, time)));
+                for (WaitFamily family : WaitFamily.allOpen(board)) {
+                    (family.isLocal() ? clusters : List.of(ModeCluster.unionOf(clusters)))
+                            .forEach(cluster ->
+                                    work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
+                }
                 Map<PathGoal, BitSet> known;
                 do {
                     known = winningEntries();

@@ -73,7 +73,7 @@ final class PathProofs {
     }
 
     private static Reads withFairLines(Reads reads, PathGoal goal) {
-        return FairLines.addTo(reads, goal.scope);
+        return FairLines.addTo(reads, goal.scope.fairness());
     }
 
     private Rung alone(int station) {

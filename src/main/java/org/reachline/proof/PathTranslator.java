@@ -113,7 +113,7 @@ final class PathTranslator {
         if (!time.rulesOutInstantLoops(cluster.modes, change -> goal.takesSwitches() && change.keepsAnything())) {
             return new PathFormula.Unknown();
         }
-        PathFormula comes = new PathFormula.MustReach(translate(end, true), FairLines.signalsIn(builder, goal.scope));
+        PathFormula comes = new PathFormula.MustReach(translate(end, true), FairLines.signalsIn(builder, goal.scope.fairness()));
         if (through.equals(StateFormula.truth())) {
             return comes;
         }

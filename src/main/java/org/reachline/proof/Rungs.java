@@ -66,8 +66,9 @@ final class Rungs {
         List<Rung> rungs = new ArrayList<>();
         for (BitSet slice : slices) {
             boolean alone = slice.equals(own);
-            boolean small = slice.cardinality() < stations.cardinality() - (alone || stations.cardinality() < 4 ? 0 : 1);
-            if (small || (alone && timed)) {
+            // A large slice mostly has more markings than the line, since nothing holds its inputs back.
+            int most = alone || effort == Effort.ALL ? stations.cardinality() - 1 : (stations.cardinality() + 1) / 2;
+            if (slice.cardinality() <= most || (alone && timed)) {
                 String words = own.cardinality() == 1 ? "its station" : "its stations";
                 rungs.add(new Rung(
                         words + (alone ? " alone" : " and the neighbours"),

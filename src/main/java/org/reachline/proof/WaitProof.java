@@ -38,10 +38,12 @@ final class WaitProof {
     private final Board board;
     private final ModeCluster cluster;
     private final Line line;
-    /** Has the sides and the scope that all its claims share. */
-    private final Claim.LeadsTo shared;
-
+    private final WaitFamily family;
+    private final StateFormula trigger;
+    private final StateFormula response;
+    /** Those of the family that are judged in the cluster. */
     private final List<Integer> properties;
+
     private final Reads reads;
 
     /** The properties whose waits are proved to end in time, each with its bound if it has one. */
@@ -49,52 +51,22 @@ final class WaitProof {
 
     private final Map<Integer, Long> shortest = new HashMap<>();
 
-    private WaitProof(Board board, ModeCluster cluster, Claim.LeadsTo shared, List<Integer> properties) {
+    /** A wait of the whole graph may pass through all modes, so its cluster has them all. */
+    WaitProof(Board board, ModeCluster cluster, WaitFamily family) {
         this.board = board;
         this.cluster = cluster;
-        this.shared = shared;
-        this.properties = properties;
+        this.family = family;
         line = cluster.line;
-        reads = ClaimForms.readsOf(List.of(shared.trigger(), shared.response()), line, cluster.modes);
-    }
-
-    /** Returns the proofs that the open properties need. A wait of the whole graph may pass through all modes. */
-    static List<WaitProof> forOpenProperties(Board board, List<ModeCluster> clusters) {
-        List<WaitProof> proofs = new ArrayList<>();
-        ClaimForms.openFamilies(board, Claim.LeadsTo.class, WaitProof::withoutBounds)
-                .forEach((shared, all) -> {
-                    if (!isPlain(shared.trigger()) || !isPlain(shared.response())) {
-                        return;
-                    }
-                    for (ModeCluster cluster :
-                            shared.scope().isLocal() ? clusters : List.of(ModeCluster.unionOf(clusters))) {
-                        List<Integer> own = all.stream()
-                                .filter(index -> cluster.modes.stream()
-                                        .anyMatch(board.questions().claim(index).scope()::judges))
-                                .toList();
-                        if (!own.isEmpty()) {
-                            proofs.add(new WaitProof(board, cluster, shared, own));
-                        }
-                    }
-                });
-        return proofs;
-    }
-
-    private static Claim.LeadsTo withoutBounds(Claim.LeadsTo claim) {
-        return new Claim.LeadsTo(
-                claim.trigger(),
-                claim.response(),
-                Claim.LeadsTo.NO_LEAST,
-                Claim.LeadsTo.NO_LIMIT,
-                claim.scope().judgingAll());
-    }
-
-    private static boolean isPlain(StateFormula side) {
-        return side instanceof Marking || side instanceof Fires;
+        trigger = family.trigger();
+        response = family.response();
+        properties = family.properties().stream()
+                .filter(index -> cluster.modes.stream().anyMatch(claimOf(index).scope()::judges))
+                .toList();
+        reads = ClaimForms.readsOf(List.of(trigger, response), line, cluster.modes);
     }
 
     void prove(Effort effort, TimeProofs time) {
-        if (!time.rulesOutInstantLoops(cluster.modes, this::carries)) {
+        if (properties.isEmpty() || !time.rulesOutInstantLoops(cluster.modes, family::carries)) {
             return;
         }
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
@@ -103,10 +75,6 @@ final class WaitProof {
             boundShortest(rung);
         }
         rungs.forEach(this::proveEnding);
-    }
-
-    private boolean carries(LineSwitch change) {
-        return !shared.scope().isLocal() || WaitCarrying.carries(line.model(), change.declared(), shared);
     }
 
     private Claim.LeadsTo claimOf(int property) {
@@ -167,9 +135,9 @@ final class WaitProof {
         if (left.isEmpty() || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }
-        CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, shared.scope()));
+        CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, family.fairness()));
         PathFormula formula =
-                new PathFormula.WaitsEnd(sidesIn(builder, left), FairLines.signalsIn(builder, shared.scope()));
+                new PathFormula.WaitsEnd(sidesIn(builder, left), FairLines.signalsIn(builder, family.fairness()));
         Cover cover = builder.build();
         Optional<PathQuery.Proofs> proofs =
                 cluster.ask(cover, new PathQuery(List.of(new PathQuery.Asked(formula, true)), rung.mostZones()), rung);
@@ -202,17 +170,17 @@ final class WaitProof {
     private WaitSides sidesIn(CoverBuilder builder, List<Integer> judged) {
         IntPredicate judges =
                 mode -> judged.stream().anyMatch(index -> claimOf(index).scope().judges(mode));
-        if (!shared.scope().isLocal()) {
+        if (!family.isLocal()) {
             builder.have(CoverBuilder.Switches.ALL);
         }
         return new WaitSides(
-                builder.fact(mode -> judges.test(mode) ? stateOf(shared.trigger(), mode, true) : LineCondition.FALSE, true),
-                signalOf(shared.trigger(), builder),
-                builder.fact(mode -> stateOf(shared.response(), mode, false), false),
-                builder.fact(mode -> stateOf(shared.response(), mode, false), true),
-                signalOf(shared.response(), builder),
+                builder.fact(mode -> judges.test(mode) ? stateOf(trigger, mode, true) : LineCondition.FALSE, true),
+                signalOf(trigger, builder),
+                builder.fact(mode -> stateOf(response, mode, false), false),
+                builder.fact(mode -> stateOf(response, mode, false), true),
+                signalOf(response, builder),
                 builder.fact(mode -> LineCondition.constant(isCycle(mode)), true),
-                builder.mark(this::carries));
+                builder.mark(family::carries));
     }
 
     /** @param ofStep the value for a side that is a step */
@@ -227,9 +195,9 @@ final class WaitProof {
     }
 
     private boolean isCycle(int mode) {
-        return shared.trigger() instanceof Fires trigger
-                && shared.response() instanceof Fires response
-                && Set.copyOf(trigger.transitions().get(mode))
-                        .equals(Set.copyOf(response.transitions().get(mode)));
+        return trigger instanceof Fires first
+                && response instanceof Fires second
+                && Set.copyOf(first.transitions().get(mode))
+                        .equals(Set.copyOf(second.transitions().get(mode)));
     }
 }

@@ -32,7 +32,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         MarkingGraph graph = search.newGraph(false);
         Recorder recorder = new Recorder(graph, mostPhases);
         search.run(graph, recorder);
-        return recorder.automaton();
+        return PhaseMerger.merge(recorder.automaton());
     }
 
     /** The tag is the number of the last visible step's label. */

@@ -13,8 +13,8 @@ import org.reachline.model.Formula;
 import org.reachline.proof.cover.Logic;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover.Port;
-import org.reachline.proof.line.Line;
-import org.reachline.proof.line.LineMode;
+import org.reachline.proof.line.StationLine;
+import org.reachline.proof.line.ModeOfLine;
 import org.reachline.walk.WalkListener;
 import org.reachline.walk.WalkNets;
 import org.reachline.walk.WalkState;
@@ -33,9 +33,9 @@ final class ArrivalGuess implements WalkListener {
     /** An input's values so far, and its station's observables in the terms of one configuration. */
     private record Receiver(Set<BitSet> values, List<Formula> observables) {}
 
-    private ArrivalGuess(Line line, List<Boundary> boundaries) {
+    private ArrivalGuess(StationLine line, List<Boundary> boundaries) {
         for (int mode = 0; mode < line.modes().size(); mode++) {
-            LineMode own = line.mode(mode);
+            ModeOfLine own = line.mode(mode);
             int[] configurationPlaces = new int[line.placeCount()];
             IntStream.range(0, own.linePlaces().length)
                     .forEach(place -> configurationPlaces[own.linePlaces()[place]] = place);
@@ -67,7 +67,7 @@ final class ArrivalGuess implements WalkListener {
     }
 
     /** Returns the values for each input of each composite station, in any mode. It always gives the same for one model. */
-    static Map<Port, Set<BitSet>> of(Line line, List<Boundary> boundaries) {
+    static Map<Port, Set<BitSet>> of(StationLine line, List<Boundary> boundaries) {
         ArrivalGuess guess = new ArrivalGuess(line, boundaries);
         if (!guess.seen.isEmpty()) {
             long transitions = guess.receivers.stream().mapToLong(List::size).sum();

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.reachline.proof.cover.Breach;
+import org.reachline.proof.cover.WrongArrival;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.Cover.Port;
@@ -106,7 +106,7 @@ final class AssumptionProofs {
         return cluster.ask(cover, new SafetyQuery(List.of(), ports, all, rung.mostZones()), rung)
                 .map(doubts -> {
                     Map<Port, Set<BitSet>> byPort = new HashMap<>();
-                    for (Breach breach : doubts.breaches()) {
+                    for (WrongArrival breach : doubts.breaches()) {
                         byPort.computeIfAbsent(cover.ports().get(breach.port()), _ -> new HashSet<>())
                                 .add(breach.values());
                     }

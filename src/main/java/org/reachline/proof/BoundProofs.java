@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.proof.cover.SafetyQuery;
-import org.reachline.proof.line.LineMode;
+import org.reachline.proof.line.ModeOfLine;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.Station;
 
@@ -28,7 +28,7 @@ final class BoundProofs {
             }
         }
         for (int mode : cluster.modes) {
-            LineMode own = cluster.line.mode(mode);
+            ModeOfLine own = cluster.line.mode(mode);
             BitSet places = new BitSet();
             IntStream.range(0, own.linePlaces().length)
                     .filter(place -> cluster.bounded.get(cluster.line.stationOfPlace(own.linePlaces()[place])))

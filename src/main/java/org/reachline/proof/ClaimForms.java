@@ -11,7 +11,7 @@ import org.reachline.decide.Question;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.Reads;
 
@@ -28,7 +28,7 @@ final class ClaimForms {
     }
 
     /** Returns all that some formulas read in some modes. */
-    static Reads readsOf(List<StateFormula> formulas, Line line, List<Integer> modes) {
+    static Reads readsOf(List<StateFormula> formulas, StationLine line, List<Integer> modes) {
         List<LineCondition> conditions = new ArrayList<>();
         List<StateFormula.Fires> steps = new ArrayList<>();
         for (StateFormula part : formulas.stream().flatMap(StateFormula::parts).toList()) {

@@ -18,7 +18,7 @@ import org.reachline.model.ordering.DisjointSets;
 import org.reachline.proof.line.Boundaries;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 
 /**
@@ -47,7 +47,7 @@ public final class Ladder implements Decider {
         Climb(Board board, Resources resources) {
             this.board = board;
             this.resources = resources;
-            Line line = new Line(board.questions().model());
+            StationLine line = new StationLine(board.questions().model());
             List<Boundary> boundaries = Boundaries.of(line);
             CoverRuns runs = new CoverRuns(resources);
             clusters = joinedModes(line).stream()
@@ -62,7 +62,7 @@ public final class Ladder implements Decider {
             pathGoals = PathGoals.of(board, line);
         }
 
-        private static List<List<Integer>> joinedModes(Line line) {
+        private static List<List<Integer>> joinedModes(StationLine line) {
             DisjointSets joined = new DisjointSets(line.modes().size());
             line.switches().stream()
                     .filter(LineSwitch::keepsAnything)

@@ -14,7 +14,7 @@ import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Lemmas;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationInterface;
 
@@ -28,7 +28,7 @@ final class ModeCluster {
 
     private static final long INTERFACE_WORK = 5_000_000;
 
-    final Line line;
+    final StationLine line;
     final List<Boundary> boundaries;
     final List<Integer> modes;
     final Rungs rungs;
@@ -50,7 +50,7 @@ final class ModeCluster {
     /** A kind of query whose search has passed its budget on a rung. */
     private record Excess(Class<?> kind, Rung rung) {}
 
-    ModeCluster(Board board, Line line, List<Boundary> boundaries, List<Integer> modes, CoverRuns runs) {
+    ModeCluster(Board board, StationLine line, List<Boundary> boundaries, List<Integer> modes, CoverRuns runs) {
         this.board = board;
         this.line = line;
         this.boundaries = boundaries;

@@ -15,14 +15,14 @@ import org.reachline.model.ClaimScope;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.proof.PathGoal.Kind;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 
 /** Turns a board's open questions about paths into {@link PathGoal}s: CTL, {@code live}, deadlocks and standstills. */
 final class PathGoals {
     private PathGoals() {}
 
-    static List<PathGoal> of(Board board, Line line) {
+    static List<PathGoal> of(Board board, StationLine line) {
         List<PathGoal> goals = new ArrayList<>();
         ClaimForms.openFamilies(
                         board,
@@ -49,7 +49,7 @@ final class PathGoals {
     }
 
     /** An {@code AG} of a marking is an invariant, and left to those. */
-    private static Optional<PathGoal> ofFamily(Board board, Line line, Claim.Holds shared, List<Integer> properties) {
+    private static Optional<PathGoal> ofFamily(Board board, StationLine line, Claim.Holds shared, List<Integer> properties) {
         Optional<StateFormula> body = ClaimForms.underAlways(shared.formula());
         if (body.filter(StateFormula.Marking.class::isInstance).isPresent()) {
             return Optional.empty();

@@ -9,8 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.reachline.proof.line.Line;
-import org.reachline.proof.line.LineMode;
+import org.reachline.proof.line.StationLine;
+import org.reachline.proof.line.ModeOfLine;
 
 /** Chooses the rungs for a question in some modes, cheapest first, by which stations read and drive which. Immutable. */
 final class Rungs {
@@ -26,7 +26,7 @@ final class Rungs {
     private final List<BitSet> drivers;
     private final boolean timed;
 
-    Rungs(Line line, List<Integer> modes) {
+    Rungs(StationLine line, List<Integer> modes) {
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         modes.stream().map(line::mode).forEach(this::add);
@@ -36,7 +36,7 @@ final class Rungs {
                 .anyMatch(stop -> stop > 0);
     }
 
-    private void add(LineMode mode) {
+    private void add(ModeOfLine mode) {
         stations.or(mode.stations());
         for (int index = 0; index < mode.stationOf().length; index++) {
             int station = mode.stationOf()[index];

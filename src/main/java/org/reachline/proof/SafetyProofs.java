@@ -22,7 +22,7 @@ import org.reachline.model.Formula;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 
@@ -32,18 +32,18 @@ import org.reachline.proof.line.Reads;
  */
 final class SafetyProofs {
     private final Board board;
-    private final Line line;
-    private final SetMultimap<Question, Obligation> needs = LinkedHashMultimap.create();
-    private final SetMultimap<Obligation, Question> neededBy = LinkedHashMultimap.create();
+    private final StationLine line;
+    private final SetMultimap<Question, SafetyDuty> needs = LinkedHashMultimap.create();
+    private final SetMultimap<SafetyDuty, Question> neededBy = LinkedHashMultimap.create();
     /** That a switch never opens, for each one into a mode that no run has entered. */
-    private final Map<LineSwitch, Obligation> closings = new HashMap<>();
+    private final Map<LineSwitch, SafetyDuty> closings = new HashMap<>();
     /** With the words for how. */
-    private final Map<Obligation, String> proved = new ConcurrentHashMap<>();
+    private final Map<SafetyDuty, String> proved = new ConcurrentHashMap<>();
 
-    SafetyProofs(Board board, Line line) {
+    SafetyProofs(Board board, StationLine line) {
         this.board = board;
         this.line = line;
-        Obligations obligations = new Obligations(board.questions(), line);
+        SafetyDuties obligations = new SafetyDuties(board.questions(), line);
         for (Question question : board.open()) {
             obligations.of(question).ifPresent(all -> {
                 needs.putAll(question, all);
@@ -55,7 +55,7 @@ final class SafetyProofs {
         }
         for (LineSwitch change : line.switches()) {
             if (!board.isEntered(change.target())) {
-                Obligation closed = obligations.always(
+                SafetyDuty closed = obligations.always(
                         change.source(), new Formula.Not(change.declared().guard()));
                 closings.put(change, closed);
                 neededBy.put(closed, new Question.NeverEntered(change.target()));
@@ -67,16 +67,16 @@ final class SafetyProofs {
     void prove(ModeCluster cluster, Effort effort) {
         for (boolean gaining = true; gaining; ) {
             gaining = false;
-            Map<Obligation.Subject, BitSet> homes = new HashMap<>();
-            Map<BitSet, List<Obligation>> byHome = neededBy.keySet().stream()
+            Map<SafetyDuty.Subject, BitSet> homes = new HashMap<>();
+            Map<BitSet, List<SafetyDuty>> byHome = neededBy.keySet().stream()
                     .filter(obligation -> cluster.modes.contains(obligation.mode()) && isWanted(obligation, effort))
                     .collect(groupingBy(
                             obligation -> homes.computeIfAbsent(
                                     obligation.subject(), subject -> subject.home(line, cluster.modes)),
                             LinkedHashMap::new,
                             toList()));
-            for (Map.Entry<BitSet, List<Obligation>> group : byHome.entrySet()) {
-                List<Obligation> left = group.getValue();
+            for (Map.Entry<BitSet, List<SafetyDuty>> group : byHome.entrySet()) {
+                List<SafetyDuty> left = group.getValue();
                 for (Rung rung : cluster.rungs.all(group.getKey(), effort)) {
                     if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
                         gaining |= attempt(cluster, rung, left);
@@ -87,7 +87,7 @@ final class SafetyProofs {
         }
     }
 
-    private boolean isWanted(Obligation obligation, Effort effort) {
+    private boolean isWanted(SafetyDuty obligation, Effort effort) {
         return !proved.containsKey(obligation)
                 && neededBy.get(obligation).stream()
                         .anyMatch(question -> board.isOpen(question)
@@ -95,23 +95,23 @@ final class SafetyProofs {
     }
 
     /** Returns whether it has added a lemma. */
-    private boolean attempt(ModeCluster cluster, Rung rung, List<Obligation> obligations) {
-        List<Obligation.Subject> subjects =
-                obligations.stream().map(Obligation::subject).distinct().toList();
+    private boolean attempt(ModeCluster cluster, Rung rung, List<SafetyDuty> obligations) {
+        List<SafetyDuty.Subject> subjects =
+                obligations.stream().map(SafetyDuty::subject).distinct().toList();
         CoverBuilder builder = cluster.newCover(
                 rung,
-                Reads.allOf(subjects.stream().map(Obligation.Subject::reads).toList()));
-        Map<Obligation.Subject, SafetyQuery.Check> patterns = new HashMap<>();
+                Reads.allOf(subjects.stream().map(SafetyDuty.Subject::reads).toList()));
+        Map<SafetyDuty.Subject, SafetyQuery.Check> patterns = new HashMap<>();
         subjects.forEach(subject -> patterns.put(subject, checkOf(subject, builder)));
         Cover cover = builder.build();
-        Map<SafetyQuery.Check, List<Obligation>> byCheck = obligations.stream()
+        Map<SafetyQuery.Check, List<SafetyDuty>> byCheck = obligations.stream()
                 .collect(groupingBy(
                         obligation -> requireNonNull(patterns.get(obligation.subject()))
                                 .in(cover.modeOf(obligation.mode())),
                         LinkedHashMap::new,
                         toList()));
-        List<List<Obligation>> byIndex = List.copyOf(byCheck.values());
-        List<Obligation> passing = cluster
+        List<List<SafetyDuty>> byIndex = List.copyOf(byCheck.values());
+        List<SafetyDuty> passing = cluster
                 .ask(cover, new SafetyQuery(List.copyOf(byCheck.keySet()), new BitSet(), false, rung.mostZones()), rung)
                 .stream()
                 .flatMap(doubts -> IntStream.range(0, byIndex.size())
@@ -120,9 +120,9 @@ final class SafetyProofs {
                 .flatMap(index -> byIndex.get(index).stream())
                 .toList();
         boolean newLemma = false;
-        for (Obligation obligation : passing) {
+        for (SafetyDuty obligation : passing) {
             post(obligation, rung.words());
-            if (obligation.subject() instanceof Obligation.Always always) {
+            if (obligation.subject() instanceof SafetyDuty.Always always) {
                 cluster.lemmas = cluster.lemmas.withInvariant(obligation.mode(), always.condition());
                 newLemma = true;
             }
@@ -130,11 +130,11 @@ final class SafetyProofs {
         return newLemma;
     }
 
-    private static SafetyQuery.Check checkOf(Obligation.Subject subject, CoverBuilder builder) {
+    private static SafetyQuery.Check checkOf(SafetyDuty.Subject subject, CoverBuilder builder) {
         return switch (subject) {
-            case Obligation.Always always ->
+            case SafetyDuty.Always always ->
                 new SafetyQuery.Check(NONE, builder.fact(_ -> always.condition(), false), NONE, NONE);
-            case Obligation.Taken taken ->
+            case SafetyDuty.Taken taken ->
                 new SafetyQuery.Check(
                         NONE,
                         NONE,
@@ -143,7 +143,7 @@ final class SafetyProofs {
         };
     }
 
-    private void post(Obligation obligation, String words) {
+    private void post(SafetyDuty obligation, String words) {
         proved.put(obligation, words);
         for (Question question : neededBy.get(obligation)) {
             if (needs.containsKey(question) && needs.get(question).stream().allMatch(proved::containsKey)) {
@@ -156,7 +156,7 @@ final class SafetyProofs {
     void postUnenteredModes() {
         BitSet mayBeEntered = new BitSet();
         Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
-                        .filter(change -> !(closings.get(change) instanceof Obligation closed && proved.containsKey(closed)))
+                        .filter(change -> !(closings.get(change) instanceof SafetyDuty closed && proved.containsKey(closed)))
                         .map(LineSwitch::target)
                         .toList())
                 .breadthFirst(line.model().initial())

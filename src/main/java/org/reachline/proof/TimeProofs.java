@@ -10,7 +10,7 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.semantics.warning.TimeLockProof;
 
@@ -19,11 +19,11 @@ final class TimeProofs {
     static final String BY_STRUCTURE = "the structure of the nets";
 
     private final Board board;
-    private final Line line;
+    private final StationLine line;
     private final Map<Integer, Boolean> lockFree = new ConcurrentHashMap<>();
     private final Map<List<?>, Boolean> loopFree = new ConcurrentHashMap<>();
 
-    TimeProofs(Board board, Line line) {
+    TimeProofs(Board board, StationLine line) {
         this.board = board;
         this.line = line;
     }
@@ -64,7 +64,7 @@ final class TimeProofs {
         }
         return loopFree.computeIfAbsent(
                 List.of(modes, switches),
-                _ -> InstantLoops.areRuledOut(
+                _ -> ZenoProof.areRuledOut(
                         line, modes, switches.stream().mapToObj(line.switches()::get).toList()));
     }
 

@@ -19,8 +19,8 @@ import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.cover.Logic;
-import org.reachline.proof.line.Line;
-import org.reachline.proof.line.LineMode;
+import org.reachline.proof.line.StationLine;
+import org.reachline.proof.line.ModeOfLine;
 import org.reachline.semantics.warning.TimeLockProof;
 
 /** The transitions of some modes in one net over the line's places, so that any of them may fire after any other. Immutable. */
@@ -40,12 +40,12 @@ final class UnitedNet {
      */
     private record Member(String name, List<Take> takes, List<Put> puts, Formula guard, boolean forced, boolean delayed) {}
 
-    UnitedNet(Line line, Collection<Integer> modes) {
+    UnitedNet(StationLine line, Collection<Integer> modes) {
         leastTokens = new int[line.placeCount()];
         mostTokens = new int[line.placeCount()];
         Arrays.fill(leastTokens, Integer.MAX_VALUE);
         Map<Member, Integer> indexes = new HashMap<>();
-        for (LineMode mode : modes.stream().sorted().map(line::mode).toList()) {
+        for (ModeOfLine mode : modes.stream().sorted().map(line::mode).toList()) {
             Interruption.poll();
             for (int place : mode.linePlaces()) {
                 leastTokens[place] = Math.min(leastTokens[place], mode.tokens()[place]);
@@ -62,7 +62,7 @@ final class UnitedNet {
         Arrays.setAll(leastTokens, place -> Math.min(leastTokens[place], mostTokens[place]));
     }
 
-    private static Member memberOf(LineMode mode, int index) {
+    private static Member memberOf(ModeOfLine mode, int index) {
         Transition real = mode.net().transitions().get(index);
         int[] places = mode.linePlaces();
         return new Member(

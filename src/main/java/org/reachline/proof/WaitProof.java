@@ -24,7 +24,7 @@ import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
@@ -37,7 +37,7 @@ import org.reachline.property.WaitCarrying;
 final class WaitProof {
     private final Board board;
     private final ModeCluster cluster;
-    private final Line line;
+    private final StationLine line;
     private final WaitFamily family;
     private final StateFormula trigger;
     private final StateFormula response;

@@ -11,7 +11,7 @@ import java.util.function.IntPredicate;
  * Each real move is one of its <i>taken</i> edges or an exit, or changes nothing that the cover has. One thread uses it at a time.
  */
 final class Arena {
-    final MarkingGraph graph;
+    final CoverGraph graph;
     final CoverSearch search;
     final BitSet reached = new BitSet();
 
@@ -25,7 +25,7 @@ final class Arena {
 
     private final int[] sources;
 
-    Arena(MarkingGraph graph, CoverSearch search) {
+    Arena(CoverGraph graph, CoverSearch search) {
         this.graph = graph;
         this.search = search;
         ZoneLists zones = search.zonesOf(0);
@@ -55,7 +55,7 @@ final class Arena {
     }
 
     private void noteBounds(int marking, ZoneLists lists) {
-        Deadlines deadlines = graph.deadlines(marking);
+        MarkingClocks deadlines = graph.deadlines(marking);
         int rows = deadlines.places.length + 1;
         int[] zones = lists.zones(marking);
         limited.set(marking, deadlines.urgent);
@@ -75,7 +75,7 @@ final class Arena {
 
     boolean isTaken(int edge) {
         int target = graph.knownTarget(edge);
-        return target != MarkingGraph.UNKNOWN && reached.get(target);
+        return target != CoverGraph.UNKNOWN && reached.get(target);
     }
 
     void forEachSource(int marking, IntConsumer action) {

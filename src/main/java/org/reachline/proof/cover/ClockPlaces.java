@@ -15,7 +15,7 @@ final class ClockPlaces {
     /** The stop of an observer's clock. */
     final int horizon;
 
-    ClockPlaces(CoverNet net, boolean longHorizon) {
+    ClockPlaces(CoverNet net, long leastHorizon) {
         stops = new int[net.placeCount()];
         for (CoverMode mode : net.modes()) {
             mode.caps().forEach((place, cap) -> raise(place, cap + 1L));
@@ -25,7 +25,7 @@ final class ClockPlaces {
                 .filter(place -> stops[place] > 0)
                 .toArray();
         long twiceAllTimers = 2 * Arrays.stream(stops).asLongStream().sum() + 1;
-        horizon = (int) Math.min(longHorizon ? Long.MAX_VALUE : twiceAllTimers, CoverNet.LONGEST_TIME);
+        horizon = (int) Math.min(Math.max(leastHorizon, twiceAllTimers), CoverNet.LONGEST_TIME);
     }
 
     private void add(Take take) {

@@ -34,7 +34,7 @@ public final class CoverSearch {
     /** A new marking's steps cost a look at each place and each transition. */
     private final int workPerMarking;
 
-    private @Nullable MarkingGraph graph;
+    private @Nullable CoverGraph graph;
     private long work;
 
     /** @param mostWork counts the moves from zones, each of which takes some tenths of a microsecond */
@@ -73,9 +73,9 @@ public final class CoverSearch {
         return memory;
     }
 
-    /** @param longHorizon whether the observer's clock must be exact far beyond the net's own timers */
-    MarkingGraph newGraph(boolean longHorizon) {
-        graph = new MarkingGraph(net, new ClockPlaces(net, longHorizon), memory);
+    /** @param horizon the observer's clock is exact up to this time at least, and up to twice the sum of the net's timers */
+    CoverGraph newGraph(long horizon) {
+        graph = new CoverGraph(net, new ClockPlaces(net, horizon), memory);
         return graph;
     }
 
@@ -87,7 +87,7 @@ public final class CoverSearch {
     }
 
     /** Searches until nothing is new, or the observer has seen enough. */
-    void run(MarkingGraph graph, RunObserver observer) {
+    void run(CoverGraph graph, RunObserver observer) {
         Expansion expansion = new Expansion(graph, observer);
         net.entries().stream().forEach(mode -> expansion.enter(graph.declared(mode)));
         for (long turn = 1; !pending.isEmpty() && !observer.hasSeenEnough(); turn++) {
@@ -100,7 +100,7 @@ public final class CoverSearch {
 
     /** Takes zones along edges. As a consumer, it takes the moments of the present target. */
     private final class Expansion implements Consumer<int[]> {
-        private final MarkingGraph graph;
+        private final CoverGraph graph;
         private final RunObserver observer;
 
         /** By place, its row in the source's zones, or 0. */
@@ -115,7 +115,7 @@ public final class CoverSearch {
         private int targetTag;
         private int targetRows;
 
-        Expansion(MarkingGraph graph, RunObserver observer) {
+        Expansion(CoverGraph graph, RunObserver observer) {
             this.graph = graph;
             this.observer = observer;
         }
@@ -201,7 +201,7 @@ public final class CoverSearch {
             int after = observer.tagAfter(tag, source, move, next);
             observer.moved(tag, source, move, next, after, moments, rows);
             aimAt(next, after & ~RunObserver.RESTART);
-            Deadlines deadlines = graph.deadlines(next);
+            MarkingClocks deadlines = graph.deadlines(next);
             int[] places = deadlines.places;
             for (int index = 0; index < places.length; index++) {
                 sourceRows[index + 1] = move.restarts().get(places[index]) ? 0 : rowOf[places[index]];
@@ -215,7 +215,7 @@ public final class CoverSearch {
 
         @Override
         public void accept(int[] zone) {
-            Deadlines deadlines = graph.deadlines(target);
+            MarkingClocks deadlines = graph.deadlines(target);
             OpenZones.extrapolate(zone, targetRows, deadlines.stops);
             observer.reached(targetTag, target, zone, targetRows);
             if (zonesOf(targetTag).add(target, zone, targetRows, observer.mostZones(targetTag), deadlines)) {

@@ -19,7 +19,7 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
  */
 final class EndlessPaths {
     private final Arena arena;
-    private final MarkingGraph graph;
+    private final CoverGraph graph;
     private final FairSignals fairness;
     /** The edges that a path may take infinitely often. */
     private final BitSet recurring = new BitSet();

@@ -22,7 +22,7 @@ final class Game {
     private static final int NO_CLOCK = -1;
 
     private final Arena arena;
-    private final MarkingGraph graph;
+    private final CoverGraph graph;
     private final BitSet through;
     private final int[] signals;
     private final boolean switching;

@@ -29,7 +29,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
 
     @Override
     public Automaton answer(CoverSearch search) {
-        MarkingGraph graph = search.newGraph(false);
+        CoverGraph graph = search.newGraph(0);
         Recorder recorder = new Recorder(graph, mostPhases);
         search.run(graph, recorder);
         return PhaseMerger.merge(recorder.automaton());
@@ -44,7 +44,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         private static final Comparator<Phase> PHASES =
                 Comparator.comparing(Phase::facts, BITS).thenComparing(Phase::last, LABELS);
 
-        private final MarkingGraph graph;
+        private final CoverGraph graph;
         private final int mostPhases;
         private final List<Label> labels = new ArrayList<>(List.of(new Label(Start.SEVERAL, new BitSet())));
         private final Map<Label, Integer> tags = new HashMap<>();
@@ -61,7 +61,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         /** Its label is that of its target. */
         private record Passage(Phase source, Phase target) {}
 
-        Recorder(MarkingGraph graph, int mostPhases) {
+        Recorder(CoverGraph graph, int mostPhases) {
             this.graph = graph;
             this.mostPhases = mostPhases;
             tags.put(labels.getFirst(), NO_LABEL);

@@ -36,7 +36,7 @@ final class ModeStepper implements StepRelation.Visitor {
     /** By transition, the one step of a starter that forces nothing. */
     private final @Nullable CoverMove[] lone;
 
-    private final Map<IntArrayList, Deadlines> deadlines = new HashMap<>();
+    private final Map<IntArrayList, MarkingClocks> deadlines = new HashMap<>();
     private final IntArrayList enabled = new IntArrayList();
     private final IntArrayList key = new IntArrayList();
     private final List<CoverMove> found = new ArrayList<>();
@@ -118,7 +118,7 @@ final class ModeStepper implements StepRelation.Visitor {
     }
 
     /** Returns the deadlines of the marking whose moves were found last. */
-    Deadlines findDeadlines() {
+    MarkingClocks findDeadlines() {
         boolean urgent = moves.mode.urgent().holds(marking);
         for (int index = 0; index < enabled.size() && !urgent; index++) {
             urgent = net.isInstant(enabled.getInt(index));
@@ -136,7 +136,7 @@ final class ModeStepper implements StepRelation.Visitor {
                 key.add(enabled.getInt(index));
             }
         }
-        Deadlines known = deadlines.get(key);
+        MarkingClocks known = deadlines.get(key);
         if (known == null) {
             known = newDeadlines(key.subList(0, clockCount).toIntArray(), urgent);
             for (int index = clockCount + 1; index < key.size(); index++) {
@@ -147,7 +147,7 @@ final class ModeStepper implements StepRelation.Visitor {
         return known;
     }
 
-    private Deadlines newDeadlines(int[] places, boolean urgent) {
+    private MarkingClocks newDeadlines(int[] places, boolean urgent) {
         int[] caps = new int[places.length + 2];
         int[] stops = new int[places.length + 2];
         Arrays.fill(caps, OpenZones.INFINITE);
@@ -159,6 +159,6 @@ final class ModeStepper implements StepRelation.Visitor {
         int[] eager = IntStream.rangeClosed(1, places.length)
                 .filter(row -> caps[row] != OpenZones.INFINITE && !clocks.opensLate.get(places[row - 1]))
                 .toArray();
-        return new Deadlines(places, urgent, caps, stops, eager);
+        return new MarkingClocks(places, urgent, caps, stops, eager);
     }
 }

@@ -23,7 +23,7 @@ import org.reachline.proof.cover.PathFormula.WaitsEnd;
  */
 final class PathJudge {
     private final Arena arena;
-    private final MarkingGraph graph;
+    private final CoverGraph graph;
     private final boolean switching;
     private final Map<PathFormula, BitSet> known = new HashMap<>();
 

@@ -19,7 +19,7 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
 
     @Override
     public Proofs answer(CoverSearch search) {
-        MarkingGraph graph = search.newGraph(false);
+        CoverGraph graph = search.newGraph(0);
         search.run(graph, _ -> mostZones);
         Arena arena = new Arena(graph, search);
         PathJudge withSwitches = new PathJudge(arena, true);

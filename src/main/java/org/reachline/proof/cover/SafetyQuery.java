@@ -22,7 +22,7 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
     }
 
     /** The indexes of the checks that are not proved, and breaches of the ports in question. The others are proved. */
-    public record Doubts(BitSet checks, List<Breach> breaches) {}
+    public record Doubts(BitSet checks, List<WrongArrival> breaches) {}
 
     @Override
     public Class<Doubts> answerType() {
@@ -31,7 +31,7 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
 
     @Override
     public Doubts answer(CoverSearch search) {
-        MarkingGraph graph = search.newGraph(false);
+        CoverGraph graph = search.newGraph(0);
         Checker checker = new Checker(this, graph);
         search.run(graph, checker);
         if (checker.hasSeenEnough()) {
@@ -42,13 +42,13 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
 
     private static final class Checker implements RunObserver {
         final BitSet broken = new BitSet();
-        final Set<Breach> breaches = new LinkedHashSet<>();
+        final Set<WrongArrival> breaches = new LinkedHashSet<>();
 
         private final SafetyQuery query;
-        private final MarkingGraph graph;
+        private final CoverGraph graph;
         private final int[][] checksByMode;
 
-        Checker(SafetyQuery query, MarkingGraph graph) {
+        Checker(SafetyQuery query, CoverGraph graph) {
             this.query = query;
             this.graph = graph;
             checksByMode = IntStream.range(0, graph.net.modes().size())

@@ -28,7 +28,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
     @Override
     public TimeBound answer(CoverSearch search) {
-        MarkingGraph graph = search.newGraph(true);
+        CoverGraph graph = search.newGraph(limit == Long.MAX_VALUE ? 0 : limit);
         Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
         search.run(graph, watch);
         return new TimeBound(watch.isProved(), watch.time);
@@ -37,10 +37,10 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
     private abstract static class Watch implements RunObserver {
         final WaitQuery query;
         final WaitSides sides;
-        final MarkingGraph graph;
+        final CoverGraph graph;
         long time;
 
-        Watch(WaitQuery query, MarkingGraph graph) {
+        Watch(WaitQuery query, CoverGraph graph) {
             this.query = query;
             this.graph = graph;
             sides = query.sides;
@@ -84,7 +84,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         private final MutableGraph<Integer> urgentSwitches =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
 
-        LongestWatch(WaitQuery query, MarkingGraph graph) {
+        LongestWatch(WaitQuery query, CoverGraph graph) {
             super(query, graph);
         }
 
@@ -116,7 +116,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
     }
 
     private static final class ShortestWatch extends Watch {
-        ShortestWatch(WaitQuery query, MarkingGraph graph) {
+        ShortestWatch(WaitQuery query, CoverGraph graph) {
             super(query, graph);
             time = Long.MAX_VALUE;
         }

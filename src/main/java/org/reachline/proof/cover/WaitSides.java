@@ -19,15 +19,15 @@ public record WaitSides(int begins, int trigger, int answers, int mayAnswer, int
     }
 
     /** Whether a move is a step that is the trigger, in a mode where that counts. */
-    boolean triggers(MarkingGraph graph, int source, CoverMove move) {
+    boolean triggers(CoverGraph graph, int source, CoverMove move) {
         return move.has(trigger) && graph.holds(begins, source);
     }
 
-    boolean answersItself(MarkingGraph graph, int source, CoverMove move) {
+    boolean answersItself(CoverGraph graph, int source, CoverMove move) {
         return move.has(response) && !graph.holds(isCycle, source);
     }
 
-    boolean beginsIn(MarkingGraph graph, int marking) {
+    boolean beginsIn(CoverGraph graph, int marking) {
         return trigger == CoverQuery.NONE && graph.holds(begins, marking);
     }
 }

@@ -14,6 +14,8 @@ final class ZoneLists {
     /** Real hulls settle after a few additions. One that has grown so often follows a loop that adds a little time in each round. */
     private static final int GROWTHS_BEFORE_WIDENING = 100;
 
+    private static final int GROWTHS_PER_ZONE = 4;
+
     private static final int BYTES_PER_LIST = 20;
     private static final long BYTES_AT_ONCE = 1 << 16;
 
@@ -55,7 +57,7 @@ final class ZoneLists {
     }
 
     /** Adds a zone, which may be changed. Returns whether the list has a fresh zone now, and had none before. */
-    boolean add(int list, int[] zone, int rows, int mostZones, Deadlines deadlines) {
+    boolean add(int list, int[] zone, int rows, int mostZones, MarkingClocks deadlines) {
         int size = rows * rows;
         if (count(list) == 0) {
             append(list, newList(list, size), zone, size);
@@ -69,7 +71,8 @@ final class ZoneLists {
             }
         }
         boolean hadFresh = zones[EXPANDED] < zones[COUNT];
-        if (mostZones == 1 || zones[COUNT] > mostZones) {
+        boolean widens = ++zones[GROWTHS] > GROWTHS_BEFORE_WIDENING + GROWTHS_PER_ZONE * mostZones;
+        if (mostZones == 1 || zones[COUNT] > mostZones || widens) {
             zones[IS_HULL] = 1;
         }
         for (int index = zones[COUNT] - 1; index >= 0; index--) {
@@ -78,7 +81,7 @@ final class ZoneLists {
                     || OpenZones.isWithin(zones, at, zone, 0, size)
                     || OpenZones.fillTheirHull(zone, zones, at, rows)) {
                 OpenZones.growToHull(zone, zones, at, size);
-                if (zones[COUNT] == 1 && ++zones[GROWTHS] > GROWTHS_BEFORE_WIDENING) {
+                if (widens && zones[COUNT] == 1) {
                     widen(zone, zones, rows, deadlines);
                 }
                 remove(zones, index, size);
@@ -89,7 +92,7 @@ final class ZoneLists {
     }
 
     /** Gives up each bound that has grown beyond the list's only zone, as far as the deadlines allow. */
-    private static void widen(int[] zone, int[] zones, int rows, Deadlines deadlines) {
+    private static void widen(int[] zone, int[] zones, int rows, MarkingClocks deadlines) {
         for (int index = 0; index < rows * rows; index++) {
             if (zone[index] > zones[FIRST_ZONE + index]) {
                 boolean isUpperBound = index % rows == 0;

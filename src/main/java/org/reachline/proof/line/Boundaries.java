@@ -21,7 +21,7 @@ import org.reachline.proof.cover.Logic;
  * cross it, whether it can take each of those, and where it waits for others or for an operator. Use once.
  */
 public final class Boundaries {
-    private final Line line;
+    private final StationLine line;
     private final List<Set<Formula>> observables = new ArrayList<>();
     private final List<Set<Integer>> tracked = new ArrayList<>();
     /** For each trigger of a forced transition, the drivers in other stations, by mode. */
@@ -29,7 +29,7 @@ public final class Boundaries {
 
     private record Trigger(int station, int position, int name) {}
 
-    private Boundaries(Line line) {
+    private Boundaries(StationLine line) {
         this.line = line;
         line.stations().forEach(_ -> {
             observables.add(new LinkedHashSet<>());
@@ -38,7 +38,7 @@ public final class Boundaries {
     }
 
     /** Returns one for each station. */
-    public static List<Boundary> of(Line line) {
+    public static List<Boundary> of(StationLine line) {
         Boundaries finder = new Boundaries(line);
         for (int mode = 0; mode < line.modes().size(); mode++) {
             Interruption.poll();
@@ -71,7 +71,7 @@ public final class Boundaries {
     }
 
     private void scan(int mode, int station) {
-        LineMode own = line.mode(mode);
+        ModeOfLine own = line.mode(mode);
         List<Integer> indexes = own.transitionsOf().get(station);
         BitSet leftByItself = new BitSet();
         for (int index : indexes) {

@@ -16,13 +16,13 @@ import org.reachline.model.StateFormula.Fires;
  * @param observables formulas over the station's places. None begins with "not".
  * @param inputs for each event that it takes, the transitions of other stations that send it
  * @param tracked those of its transitions that wait for other stations or for an operator, by their positions in {@link
- *     LineMode#transitionsOf}
+ *     ModeOfLine#transitionsOf}
  * @param outputs sets of its own transitions that others watch
  */
 public record Boundary(
         Station station, List<Formula> observables, List<Fires> inputs, List<Integer> tracked, List<Fires> outputs) {
     /** Returns the boundary that also shows what a question reads of the station. */
-    public Boundary showing(Reads reads, Line line) {
+    public Boundary showing(Reads reads, StationLine line) {
         Set<Formula> more = new LinkedHashSet<>(observables);
         reads.conditions()
                 .forEach(condition -> condition.forEachPart(part -> {
@@ -47,7 +47,7 @@ public record Boundary(
     }
 
     /** Keeps the transitions of the stations that a test accepts. */
-    static Fires partOf(Fires steps, Line line, IntPredicate stations) {
+    static Fires partOf(Fires steps, StationLine line, IntPredicate stations) {
         return new Fires(IntStream.range(0, line.modes().size())
                 .mapToObj(mode -> steps.transitions().get(mode).stream()
                         .filter(index -> stations.test(line.mode(mode).stationOf()[index]))
@@ -58,7 +58,7 @@ public record Boundary(
     }
 
     /** Returns the transitions of each signal in one mode. */
-    List<List<Integer>> signalsIn(int mode, Line line) {
+    List<List<Integer>> signalsIn(int mode, StationLine line) {
         List<Integer> own = line.mode(mode).transitionsOf().get(station.index());
         List<List<Integer>> signals = new ArrayList<>();
         inputs.forEach(input -> signals.add(input.transitions().get(mode)));

@@ -31,7 +31,7 @@ import org.reachline.proof.cover.Logic;
  * <p>A caller first names the facts, signals and marks that its query needs, and gets their indexes. Use once, on one thread.
  */
 public final class CoverBuilder {
-    private final Line line;
+    private final StationLine line;
     private final List<Boundary> plainBoundaries;
     private final List<Integer> modes;
     private final Lemmas lemmas;
@@ -56,7 +56,7 @@ public final class CoverBuilder {
 
     /** @param plainBoundaries one for each station. Each interface shows at least that of its own. */
     public CoverBuilder(
-            Line line,
+            StationLine line,
             List<Boundary> plainBoundaries,
             List<Integer> modes,
             BitSet exact,

@@ -16,7 +16,7 @@ import org.reachline.proof.cover.Logic;
  * phase, and then one for each observable, which is marked while that holds. Immutable.
  */
 final class CoverPlaces {
-    final Line line;
+    final StationLine line;
     final BitSet exact;
     final Map<Integer, StationInterface> interfaces;
     /** The exact stations and those with an interface. */
@@ -28,7 +28,7 @@ final class CoverPlaces {
     /** For each place of an exact station, the cover's. */
     private final int[] ofLinePlace;
 
-    CoverPlaces(Line line, BitSet exact, Map<Integer, StationInterface> interfaces) {
+    CoverPlaces(StationLine line, BitSet exact, Map<Integer, StationInterface> interfaces) {
         this.line = line;
         this.exact = exact;
         this.interfaces = interfaces;
@@ -77,7 +77,7 @@ final class CoverPlaces {
 
     List<Integer> declaredTokens(int mode) {
         List<Integer> tokens = new ArrayList<>(Collections.nCopies(tokenLimits.size(), 0));
-        LineMode own = line.mode(mode);
+        ModeOfLine own = line.mode(mode);
         inside.stream().filter(own.stations()::get).forEach(index -> {
             Station station = line.stations().get(index);
             if (exact.get(index)) {

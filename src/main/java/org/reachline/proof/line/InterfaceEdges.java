@@ -35,7 +35,7 @@ final class InterfaceEdges {
 
     private final CoverPlaces places;
     private final int modeIndex;
-    private final LineMode mode;
+    private final ModeOfLine mode;
     private final ModeTransitions transitions;
 
     InterfaceEdges(CoverPlaces places, int mode, ModeTransitions transitions) {

@@ -31,7 +31,7 @@ final class ModeTransitions {
     private static final BitSet NO_INPUTS = new BitSet();
 
     private final CoverPlaces places;
-    private final LineMode mode;
+    private final ModeOfLine mode;
 
     /** Each is made at the end, since its triggers may name later ones. */
     private final List<Supplier<CoverTransition>> planned = new ArrayList<>();
@@ -43,7 +43,7 @@ final class ModeTransitions {
     /** A step fires one of some real transitions just if it has one of some edges. */
     record Signal(List<Integer> transitions, List<Integer> edges) {}
 
-    ModeTransitions(CoverPlaces places, LineMode mode) {
+    ModeTransitions(CoverPlaces places, ModeOfLine mode) {
         this.places = places;
         this.mode = mode;
         places.exact.stream().forEach(station -> mode.transitionsOf().get(station).forEach(this::addExact));

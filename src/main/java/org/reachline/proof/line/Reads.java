@@ -15,7 +15,7 @@ public record Reads(List<LineCondition> conditions, List<Fires> steps) {
     }
 
     /** Returns a new set of the stations that it reads in some modes. */
-    public BitSet stations(Line line, List<Integer> modes) {
+    public BitSet stations(StationLine line, List<Integer> modes) {
         BitSet stations = new BitSet();
         conditions.forEach(condition -> stations.or(condition.readStations()));
         for (Fires some : steps) {

@@ -13,10 +13,10 @@ public final class TokenBounds {
     private final int[] limits;
     private final BitSet bounded = new BitSet();
 
-    TokenBounds(List<LineMode> modes, int places) {
+    TokenBounds(List<ModeOfLine> modes, int places) {
         DisjointSets joined = new DisjointSets(places);
         BitSet gaining = new BitSet();
-        for (LineMode mode : modes) {
+        for (ModeOfLine mode : modes) {
             for (Transition transition : mode.net().transitions()) {
                 long gain = 0;
                 int first = -1;
@@ -38,7 +38,7 @@ public final class TokenBounds {
         BitSet growingGroups = new BitSet();
         gaining.stream().map(joined::leastWith).forEach(growingGroups::set);
         long[] mostInGroup = new long[places];
-        for (LineMode mode : modes) {
+        for (ModeOfLine mode : modes) {
             long[] sums = new long[places];
             for (int place = 0; place < places; place++) {
                 int group = joined.leastWith(place);

@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.reachline.model.ordering.StrongParts;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Station;
 
@@ -18,11 +18,11 @@ import org.reachline.proof.line.Station;
  * <p>Such a path ends up in one strongly connected part of the modes. There it is a path of one {@link UnitedNet}, if no switch that keeps
  * nothing can come again and again, and no station that a switch starts afresh can then move at once.
  */
-final class InstantLoops {
-    private InstantLoops() {}
+final class ZenoProof {
+    private ZenoProof() {}
 
     /** Returns false if it cannot tell. */
-    static boolean areRuledOut(Line line, List<Integer> modes, List<LineSwitch> switches) {
+    static boolean areRuledOut(StationLine line, List<Integer> modes, List<LineSwitch> switches) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
         MutableGraph<Integer> carrying = graphOf(modes, keeping);
@@ -40,7 +40,7 @@ final class InstantLoops {
 
     /** Whether the switches that keep nothing can form a loop, each opening in the instant in which the one before has started the line. */
     private static boolean mayStartAgainAndAgain(
-            Line line, List<Integer> modes, List<LineSwitch> switches, MutableGraph<Integer> carrying) {
+            StationLine line, List<Integer> modes, List<LineSwitch> switches, MutableGraph<Integer> carrying) {
         List<LineSwitch> starting =
                 switches.stream().filter(change -> !change.keepsAnything()).toList();
         MutableGraph<Integer> restarts = graphOf(modes, List.of());
@@ -57,7 +57,7 @@ final class InstantLoops {
         return Graphs.hasCycle(restarts);
     }
 
-    private static boolean areRuledOutWithin(Line line, Set<Integer> part, List<LineSwitch> switches) {
+    private static boolean areRuledOutWithin(StationLine line, Set<Integer> part, List<LineSwitch> switches) {
         BitSet restarted = new BitSet();
         for (LineSwitch change : switches) {
             if (part.contains(change.source()) && part.contains(change.target())) {

@@ -12,7 +12,7 @@ import org.reachline.model.Transition.Take;
  * The clocks of some markings, and what stops time in them. The clock of {@code places[i]} is the row i + 1 of their zones. A zone may
  * have one more row, the observer's, which stops nothing. One thread uses it at a time.
  */
-final class Deadlines {
+final class MarkingClocks {
     final int[] places;
     final boolean urgent;
 
@@ -31,7 +31,7 @@ final class Deadlines {
 
     private boolean hasWideBox;
 
-    Deadlines(int[] places, boolean urgent, int[] caps, int[] stops, int[] eagerRows) {
+    MarkingClocks(int[] places, boolean urgent, int[] caps, int[] stops, int[] eagerRows) {
         this.places = places;
         this.urgent = urgent;
         this.caps = caps;

@@ -15,20 +15,20 @@ import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.language.text.RequiredEvent;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 
-/** Turns the questions about single states and steps into {@link Obligation}s. Immutable. */
-final class Obligations {
+/** Turns the questions about single states and steps into {@link SafetyDuty}s. Immutable. */
+final class SafetyDuties {
     private final ModelQuestions questions;
-    private final Line line;
+    private final StationLine line;
     /** By a required input and its receiver. */
-    private final Map<List<String>, Obligation.Taken> events = new HashMap<>();
+    private final Map<List<String>, SafetyDuty.Taken> events = new HashMap<>();
 
-    Obligations(ModelQuestions questions, Line line) {
+    SafetyDuties(ModelQuestions questions, StationLine line) {
         this.questions = questions;
         this.line = line;
         for (RequiredEvent event : questions.parsed().requiredEvents()) {
-            Obligation.Taken taken = events.computeIfAbsent(keyOf(event), _ -> new Obligation.Taken(none(), none()));
+            SafetyDuty.Taken taken = events.computeIfAbsent(keyOf(event), _ -> new SafetyDuty.Taken(none(), none()));
             taken.sending().transitions().set(event.configuration(), event.drivers());
             taken.taking().transitions().set(event.configuration(), event.reactions());
         }
@@ -43,7 +43,7 @@ final class Obligations {
     }
 
     /** Returns those that together pass a question, or nothing if it is of another kind. */
-    Optional<List<Obligation>> of(Question question) {
+    Optional<List<SafetyDuty>> of(Question question) {
         return switch (question) {
             case Question.InvariantHolds(int mode, int index) ->
                 only(mode, line.mode(mode).net().invariants().get(index).formula());
@@ -52,7 +52,7 @@ final class Obligations {
             case Question.NothingToKeep unkept -> only(unkept.configuration(), unkept.harmless());
             case Question.NoLostEvent(RequiredEvent event) ->
                 Optional.ofNullable(events.get(keyOf(event)))
-                        .map(taken -> List.of(new Obligation(event.configuration(), taken)));
+                        .map(taken -> List.of(new SafetyDuty(event.configuration(), taken)));
             case Question.PropertyHolds(int index) when questions.claim(index) instanceof Claim.Holds claim ->
                 claim.formula().equals(StateFormula.truth())
                         ? Optional.of(List.of())
@@ -68,22 +68,22 @@ final class Obligations {
         };
     }
 
-    private Optional<List<Obligation>> only(int mode, Formula formula) {
+    private Optional<List<SafetyDuty>> only(int mode, Formula formula) {
         return Optional.of(List.of(always(mode, formula)));
     }
 
-    Obligation always(int mode, Formula formula) {
-        return new Obligation(mode, new Obligation.Always(line.condition(mode, formula)));
+    SafetyDuty always(int mode, Formula formula) {
+        return new SafetyDuty(mode, new SafetyDuty.Always(line.condition(mode, formula)));
     }
 
-    private Optional<List<Obligation>> never(StateFormula formula, ClaimScope scope, boolean mayBeStep) {
+    private Optional<List<SafetyDuty>> never(StateFormula formula, ClaimScope scope, boolean mayBeStep) {
         IntStream modes = IntStream.range(0, line.modes().size()).filter(scope::judges);
         return switch (formula) {
             case StateFormula.Marking(List<Formula> formulas) ->
                 Optional.of(modes.mapToObj(mode -> always(mode, new Formula.Not(formulas.get(mode))))
                         .toList());
             case Fires steps when mayBeStep ->
-                Optional.of(modes.mapToObj(mode -> new Obligation(mode, new Obligation.Taken(steps, none())))
+                Optional.of(modes.mapToObj(mode -> new SafetyDuty(mode, new SafetyDuty.Taken(steps, none())))
                         .toList());
             default -> Optional.empty();
         };

@@ -14,7 +14,7 @@ import org.reachline.model.Configuration;
  * @param transitionsOf for each of the line's stations, its transitions, in an order that is the same in all modes that have it
  * @param guards for each transition
  */
-public record LineMode(
+public record ModeOfLine(
         Configuration net,
         BitSet stations,
         int[] linePlaces,

@@ -19,11 +19,11 @@ import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.cover.Logic;
 
 /** A whole model as stations, whose places have the same numbers in all modes. Immutable. */
-public final class Line {
+public final class StationLine {
     private final Model model;
     private final List<Station> stations;
     private final int[] stationOfPlace;
-    private final List<LineMode> modes = new ArrayList<>();
+    private final List<ModeOfLine> modes = new ArrayList<>();
     private final List<LineSwitch> switches;
     /** The places that some transition of some mode takes from or puts into. Any other has its mode's declared tokens. */
     private final BitSet changing = new BitSet();
@@ -32,7 +32,7 @@ public final class Line {
     private final List<List<LineSwitch>> switchesBySource;
     private final BitSet entries = new BitSet();
 
-    public Line(Model model) {
+    public StationLine(Model model) {
         this.model = model;
         StationFinder finder = new StationFinder(model);
         List<List<StationFinder.Members>> members =
@@ -61,7 +61,7 @@ public final class Line {
         bounds = new TokenBounds(modes, stationOfPlace.length);
     }
 
-    private LineMode newMode(Configuration net, List<StationFinder.Members> members) {
+    private ModeOfLine newMode(Configuration net, List<StationFinder.Members> members) {
         BitSet present = new BitSet();
         int[] linePlaces = new int[net.places().size()];
         int[] tokens = new int[stationOfPlace.length];
@@ -82,7 +82,7 @@ public final class Line {
             transition.takes().forEach(take -> changing.set(linePlaces[take.place()]));
             transition.puts().forEach(put -> changing.set(linePlaces[put.place()]));
         }
-        return new LineMode(net, present, linePlaces, tokens, stationOf, transitionsOf, new ArrayList<>());
+        return new ModeOfLine(net, present, linePlaces, tokens, stationOf, transitionsOf, new ArrayList<>());
     }
 
     private LineSwitch newSwitch(Switch change) {
@@ -99,13 +99,13 @@ public final class Line {
 
     /** Returns a formula of one configuration in the line's terms. */
     public LineCondition condition(int mode, Formula formula) {
-        LineMode own = modes.get(mode);
+        ModeOfLine own = modes.get(mode);
         Formula renumbered = Logic.renumber(formula, place -> own.linePlaces()[place]);
         return LineCondition.of(
                 Logic.replace(renumbered, test -> simplified(test, own)), place -> stationOfPlace[place]);
     }
 
-    private Formula simplified(Formula.Comparison test, LineMode mode) {
+    private Formula simplified(Formula.Comparison test, ModeOfLine mode) {
         if (test.left().places().stream().noneMatch(changing::get)
                 && test.right().places().stream().noneMatch(changing::get)) {
             return Logic.constant(test.holds(mode.tokens()));
@@ -149,11 +149,11 @@ public final class Line {
         return stationOfPlace[place];
     }
 
-    public List<LineMode> modes() {
+    public List<ModeOfLine> modes() {
         return Collections.unmodifiableList(modes);
     }
 
-    public LineMode mode(int index) {
+    public ModeOfLine mode(int index) {
         return modes.get(index);
     }
 

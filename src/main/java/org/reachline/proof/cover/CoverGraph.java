@@ -16,7 +16,7 @@ import org.reachline.platform.memory.MemoryAccount;
  * The markings of a cover that a search has met, numbered from 0, each with the edges that it has for some clock values. An edge's
  * target is added only when it is asked for. One thread uses it at a time.
  */
-final class MarkingGraph {
+final class CoverGraph {
     /** The target of an edge that has not been followed. */
     static final int UNKNOWN = -1;
 
@@ -40,7 +40,7 @@ final class MarkingGraph {
     /** An open hash table of the markings' numbers plus 1. */
     private int[] slots;
     /** By marking. An impossible one has no deadlines and no edges. */
-    private @Nullable Deadlines[] deadlines = new Deadlines[FIRST_CAPACITY];
+    private @Nullable MarkingClocks[] deadlines = new MarkingClocks[FIRST_CAPACITY];
 
     private int[] firstEdges;
     /** Bit (marking * factCount + fact). */
@@ -53,7 +53,7 @@ final class MarkingGraph {
 
     private int[] targets;
 
-    MarkingGraph(CoverNet net, ClockPlaces clocks, MemoryAccount memory) {
+    CoverGraph(CoverNet net, ClockPlaces clocks, MemoryAccount memory) {
         this.net = net;
         this.clocks = clocks;
         this.memory = memory;
@@ -86,7 +86,7 @@ final class MarkingGraph {
         return deadlines[marking] == null;
     }
 
-    Deadlines deadlines(int marking) {
+    MarkingClocks deadlines(int marking) {
         return requireNonNull(deadlines[marking]);
     }
 
@@ -125,20 +125,20 @@ final class MarkingGraph {
     }
 
     /** Returns the assumptions that an edge breaks. */
-    List<Breach> breachesOf(int source, int edge) {
+    List<WrongArrival> breachesOf(int source, int edge) {
         ModeStepper stepper = stepperOf(mode(source));
         fields.unpack(packed, source * fields.words, stepper.marking);
         return breaches(move(edge), stepper);
     }
 
-    private static List<Breach> breaches(CoverMove move, ModeStepper stepper) {
-        List<Breach> breaches = new ArrayList<>(0);
+    private static List<WrongArrival> breaches(CoverMove move, ModeStepper stepper) {
+        List<WrongArrival> breaches = new ArrayList<>(0);
         for (int port : move.assumedPorts()) {
             CoverMode.Arrivals assumption =
                     requireNonNull(stepper.moves.mode.ports().get(port).assumption());
             BitSet values = assumption.valuesIn(stepper.marking);
             if (!assumption.allowed().contains(values)) {
-                breaches.add(new Breach(port, values));
+                breaches.add(new WrongArrival(port, values));
             }
         }
         return breaches;

@@ -3,18 +3,18 @@ package org.reachline.proof;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.StateFormula.Fires;
-import org.reachline.proof.line.Line;
+import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.Reads;
 
 /** Something that each reachable state of one mode must keep, or each of its steps. */
-record Obligation(int mode, Subject subject) {
+record SafetyDuty(int mode, Subject subject) {
     /** Is equal in all modes that ask the same. */
     sealed interface Subject {
         Reads reads();
 
         /** Returns the stations that its proof begins with. */
-        BitSet home(Line line, List<Integer> modes);
+        BitSet home(StationLine line, List<Integer> modes);
     }
 
     record Always(LineCondition condition) implements Subject {
@@ -24,7 +24,7 @@ record Obligation(int mode, Subject subject) {
         }
 
         @Override
-        public BitSet home(Line line, List<Integer> modes) {
+        public BitSet home(StationLine line, List<Integer> modes) {
             return condition.readStations();
         }
     }
@@ -37,7 +37,7 @@ record Obligation(int mode, Subject subject) {
         }
 
         @Override
-        public BitSet home(Line line, List<Integer> modes) {
+        public BitSet home(StationLine line, List<Integer> modes) {
             BitSet receivers = new Reads(List.of(), List.of(taking)).stations(line, modes);
             return receivers.isEmpty() ? reads().stations(line, modes) : receivers;
         }

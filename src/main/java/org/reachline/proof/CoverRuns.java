@@ -14,12 +14,16 @@ import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.CoverSearch;
 import org.reachline.proof.cover.InterfaceQuery;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers queries on covers, each once for a model, and from the store if an earlier check has. A search that meets its budget leaves
  * nothing in the store. Thread-safe.
  */
 final class CoverRuns {
+    private static final Logger LOG = LoggerFactory.getLogger(CoverRuns.class);
+
     /** A search that ends within this much work is quicker than a look into the store. */
     private static final long TRIFLING_WORK = 30_000;
 
@@ -84,10 +88,14 @@ final class CoverRuns {
     private <A> Optional<Solved<A>> search(CoverNet net, CoverQuery<A> query, long mostWork) {
         try (MemoryAccount memory = resources.memory().newAccount()) {
             CoverSearch search = new CoverSearch(net, memory, mostWork);
-            long began = System.nanoTime(); //DEBUG
-            try { //DEBUG
-            return Optional.of(new Solved<>(query.answer(search), false));
-            } finally { if (Boolean.getBoolean("proofs") && search.work() > Long.getLong("min", 0)) System.err.println("  " + query.getClass().getSimpleName() + " places " + net.tokenLimits().size() + " modes " + net.modes().size() + " markings " + search.markings() + " work " + search.work() + " MB " + (memory.heldBytes() >> 20) + " ms " + (System.nanoTime() - began) / 1000000); } //DEBUG
+            A answer = query.answer(search);
+            LOG.debug(
+                    "{}: {} markings, {} moves, {} bytes",
+                    query.getClass().getSimpleName(),
+                    search.markings(),
+                    search.work(),
+                    memory.heldBytes());
+            return Optional.of(new Solved<>(answer, false));
         } catch (NoVerdictException tooLarge) {
             return Optional.empty();
         }

@@ -10,6 +10,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.reachline.decide.Board;
 import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.InterfaceQuery;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
@@ -23,6 +25,8 @@ import org.reachline.proof.line.StationInterface;
  * is proved of them so far. Thread-safe, but only one thread at a time adds lemmas.
  */
 final class ModeCluster {
+    private static final Logger LOG = LoggerFactory.getLogger(ModeCluster.class);
+
     /** A station with more phases gains nothing from an interface. */
     private static final int MOST_PHASES = 100;
 
@@ -83,7 +87,7 @@ final class ModeCluster {
     /** Returns nothing if the search passes the rung's budget. */
     <A> Optional<A> ask(Cover cover, CoverQuery<A> query, Rung rung) {
         Optional<A> answer = runs.solve(cover.net(), query, rung.mostWork()).map(CoverRuns.Solved::answer);
-        if (Boolean.getBoolean("proofs")) System.err.println(modes.getFirst() + " " + rung + " " + query.getClass().getSimpleName() + " -> " + answer); //DEBUG
+        LOG.debug("modes {}, {}: {}", modes, rung, answer);
         if (answer.isEmpty()) {
             excesses.add(new Excess(query.getClass(), rung));
         }
@@ -131,7 +135,7 @@ final class ModeCluster {
         Cover cover = builder.build();
         return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES), INTERFACE_WORK)
                 .map(solved -> {
-                    if (Boolean.getBoolean("proofs")) System.err.println(source.boundary.station().name() + " " + solved.answer().phases().size() + " phases " + (Boolean.getBoolean("faces") ? solved.answer() : "")); //DEBUG
+                    LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()
                             .filter(mode -> line.mode(mode).stations().intersects(alone))
                             .forEach(mode -> board.noteReuse(

@@ -30,13 +30,14 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Release;
 import org.reachline.platform.store.Store;
+import org.reachline.proof.Ladder;
 import org.reachline.walk.WalkDecider;
 
 /** Some deciders, which run in their order, with the store and the memory of one process. Thread-safe. */
 public final class Deciders {
     /** The cheapest come first. */
     public static final List<Decider> STANDARD =
-            List.of(Deciders::passUnconnectedConfigurations, WalkDecider.FIRST, WalkDecider.LONGER);
+            List.of(Deciders::passUnconnectedConfigurations, WalkDecider.FIRST, new Ladder(), WalkDecider.LONGER);
 
     private static final String STORED = "the stored verdicts of a model";
 

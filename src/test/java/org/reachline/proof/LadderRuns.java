@@ -1,0 +1,36 @@
+package org.reachline.proof;
+
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
+import org.reachline.decide.Resources;
+import org.reachline.decide.Ruling;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.testing.Models;
+
+/** Runs the ladder by itself, without walks before it. */
+final class LadderRuns {
+    private LadderRuns() {}
+
+    static Board climb(String text) {
+        return climb(ModelReader.parse(Models.sources(text)));
+    }
+
+    static Board climb(ParsedModel parsed) {
+        Board board = new Board(new ModelQuestions(parsed));
+        new Ladder().decide(board, Resources.of(1, 1 << 28));
+        return board;
+    }
+
+    /** Takes the first property of a name. */
+    static Optional<Ruling.Passed> proofOf(Board board, String property) {
+        int index = IntStream.range(0, board.questions().properties().size())
+                .filter(any -> board.questions().properties().get(any).name().equals(property))
+                .findFirst()
+                .orElseThrow();
+        return board.ruling(new Question.PropertyHolds(index)).map(Ruling.Passed.class::cast);
+    }
+}

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.reachline.proof.cover.WrongArrival;
 import org.reachline.proof.cover.SafetyQuery;
+import org.reachline.proof.cover.WrongArrival;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.Cover.Port;
 import org.reachline.proof.line.Lemmas;
@@ -46,7 +46,11 @@ final class AssumptionProofs {
         for (int round = 0; ; round++) {
             Lemmas granted = lemmasWith(assumed);
             boolean allPass = true;
-            for (int station : assumed.keySet().stream().mapToInt(Port::station).distinct().sorted().toArray()) {
+            for (int station : assumed.keySet().stream()
+                    .mapToInt(Port::station)
+                    .distinct()
+                    .sorted()
+                    .toArray()) {
                 allPass &= passes(station, granted, effort, assumed, round < MOST_WIDENINGS);
             }
             if (allPass) {
@@ -69,7 +73,8 @@ final class AssumptionProofs {
     }
 
     /** If a station's guess does not pass, it widens that or drops it. */
-    private boolean passes(int station, Lemmas granted, Effort effort, Map<Port, Set<BitSet>> assumed, boolean mayWiden) {
+    private boolean passes(
+            int station, Lemmas granted, Effort effort, Map<Port, Set<BitSet>> assumed, boolean mayWiden) {
         BitSet own = new BitSet();
         own.set(station);
         List<Rung> rungs = new ArrayList<>(cluster.rungs.slices(new BitSet(), own, effort));
@@ -80,15 +85,17 @@ final class AssumptionProofs {
             if (breaches.filter(Map::isEmpty).isPresent()) {
                 return true;
             }
-            if (breaches.isPresent() && (widest.isEmpty() || !rung.stations().equals(widest.get().stations()))) {
+            if (breaches.isPresent()
+                    && (widest.isEmpty() || !rung.stations().equals(widest.get().stations()))) {
                 widest = Optional.of(rung);
             }
         }
         widest.filter(_ -> mayWiden)
                 .flatMap(rung -> breachesOn(rung, station, granted, true))
                 .ifPresentOrElse(
-                        breaches -> breaches.forEach((port, values) -> assumed.computeIfAbsent(port, _ -> new HashSet<>())
-                                .addAll(values)),
+                        breaches ->
+                                breaches.forEach((port, values) -> assumed.computeIfAbsent(port, _ -> new HashSet<>())
+                                        .addAll(values)),
                         () -> assumed.keySet().removeIf(port -> port.station() == station));
         return false;
     }

@@ -11,9 +11,9 @@ import org.reachline.decide.Question;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.StationLine;
 
 /** Recognises the forms of claims that the ladder can prove. */
 final class ClaimForms {
@@ -47,7 +47,8 @@ final class ClaimForms {
         for (Question question : board.open()) {
             if (question instanceof Question.PropertyHolds(int index)
                     && kind.isInstance(board.questions().claim(index))) {
-                families.computeIfAbsent(common.apply(kind.cast(board.questions().claim(index))), _ -> new ArrayList<>())
+                families.computeIfAbsent(
+                                common.apply(kind.cast(board.questions().claim(index))), _ -> new ArrayList<>())
                         .add(index);
             }
         }

@@ -1,14 +1,14 @@
 package org.reachline.proof;
 
+import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.CoverNet;
 import org.reachline.proof.cover.CoverQuery;

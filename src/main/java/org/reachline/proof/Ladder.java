@@ -18,8 +18,8 @@ import org.reachline.model.ordering.DisjointSets;
 import org.reachline.proof.line.Boundaries;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.StationLine;
 
 /**
  * Passes what can be proved without exploring the whole model: on single stations, on their neighbours' interfaces, and on the whole line

@@ -10,15 +10,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.reachline.decide.Board;
 import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.InterfaceQuery;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Lemmas;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationInterface;
+import org.reachline.proof.line.StationLine;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Some modes that are proved together, since switches carry state among them and to no other. It has their stations' interfaces, and what
@@ -103,8 +103,8 @@ final class ModeCluster {
         BitSet exact = (BitSet) rung.stations().clone();
         Map<Integer, StationInterface> faces = new HashMap<>();
         rung.stations().stream()
-                .filter(station ->
-                        !rung.exact().get(station) && line.stations().get(station).composite())
+                .filter(station -> !rung.exact().get(station)
+                        && line.stations().get(station).composite())
                 .forEach(station -> interfaceOf(boundaries.get(station).showing(reads, line), granted)
                         .ifPresent(face -> faces.put(station, face)));
         faces.keySet().forEach(exact::clear);

@@ -15,8 +15,8 @@ import org.reachline.model.ClaimScope;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.proof.PathGoal.Kind;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.StationLine;
 
 /** Turns a board's open questions about paths into {@link PathGoal}s: CTL, {@code live}, deadlocks and standstills. */
 final class PathGoals {
@@ -28,8 +28,8 @@ final class PathGoals {
                         board,
                         Claim.Holds.class,
                         claim -> new Claim.Holds(claim.formula(), claim.scope().judgingAll()))
-                .forEach((shared, properties) -> ofFamily(board, line, shared, properties)
-                        .ifPresent(goals::add));
+                .forEach((shared, properties) ->
+                        ofFamily(board, line, shared, properties).ifPresent(goals::add));
         // A state from which a path fires anything is no deadlock.
         goals.add(builtIn(
                 board,
@@ -49,7 +49,8 @@ final class PathGoals {
     }
 
     /** An {@code AG} of a marking is an invariant, and left to those. */
-    private static Optional<PathGoal> ofFamily(Board board, StationLine line, Claim.Holds shared, List<Integer> properties) {
+    private static Optional<PathGoal> ofFamily(
+            Board board, StationLine line, Claim.Holds shared, List<Integer> properties) {
         Optional<StateFormula> body = ClaimForms.underAlways(shared.formula());
         if (body.filter(StateFormula.Marking.class::isInstance).isPresent()) {
             return Optional.empty();
@@ -69,7 +70,9 @@ final class PathGoals {
         BitSet onlyDeclared = new BitSet();
         onlyDeclared.set(0, line.modes().size(), body.isEmpty());
         if (!ofInitialState) {
-            line.switches().stream().filter(LineSwitch::keepsAnything).forEach(change -> onlyDeclared.clear(change.target()));
+            line.switches().stream()
+                    .filter(LineSwitch::keepsAnything)
+                    .forEach(change -> onlyDeclared.clear(change.target()));
         }
         PathGoal goal =
                 new PathGoal(board, Kind.FORMULA, body.orElse(shared.formula()), shared.scope(), needs, onlyDeclared);

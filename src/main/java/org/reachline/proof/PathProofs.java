@@ -125,7 +125,9 @@ final class PathProofs {
 
     private BitSet modesOf(BitSet coverModes, Cover cover) {
         BitSet modes = new BitSet();
-        cluster.modes.stream().filter(mode -> coverModes.get(cover.modeOf(mode))).forEach(modes::set);
+        cluster.modes.stream()
+                .filter(mode -> coverModes.get(cover.modeOf(mode)))
+                .forEach(modes::set);
         return modes;
     }
 

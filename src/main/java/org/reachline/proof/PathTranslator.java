@@ -61,8 +61,8 @@ final class PathTranslator {
                         .toList());
             case StateFormula.ExistsUntil until -> canReach(until, positive);
             case StateFormula.AllUntil(StateFormula through, StateFormula end) when positive -> mustReach(through, end);
-            case StateFormula.Deadlock _ when !positive && goal.takesSwitches() ->
-                new PathFormula.Negation(new PathFormula.HasEdge());
+            case StateFormula.Deadlock _
+            when !positive && goal.takesSwitches() -> new PathFormula.Negation(new PathFormula.HasEdge());
             default -> new PathFormula.Unknown();
         };
     }
@@ -71,8 +71,8 @@ final class PathTranslator {
         Map<Integer, LineCondition> conditions = new HashMap<>();
         cluster.modes.forEach(mode -> conditions.put(mode, cluster.line.condition(mode, byMode.get(mode))));
         return new PathFormula.Fact(
-                builder.fact(mode -> conditions.getOrDefault(mode, LineCondition.FALSE), false),
-                builder.fact(mode -> conditions.getOrDefault(mode, LineCondition.TRUE), true));
+                builder.fact(mode -> conditions.getOrDefault(mode, LineCondition.constant(false)), false),
+                builder.fact(mode -> conditions.getOrDefault(mode, LineCondition.constant(true)), true));
     }
 
     private PathFormula canReach(StateFormula.ExistsUntil until, boolean positive) {
@@ -113,7 +113,8 @@ final class PathTranslator {
         if (!time.rulesOutInstantLoops(cluster.modes, change -> goal.takesSwitches() && change.keepsAnything())) {
             return new PathFormula.Unknown();
         }
-        PathFormula comes = new PathFormula.MustReach(translate(end, true), FairLines.signalsIn(builder, goal.scope.fairness()));
+        PathFormula comes =
+                new PathFormula.MustReach(translate(end, true), FairLines.signalsIn(builder, goal.scope.fairness()));
         if (through.equals(StateFormula.truth())) {
             return comes;
         }

@@ -9,8 +9,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.ModeOfLine;
+import org.reachline.proof.line.StationLine;
 
 /** Chooses the rungs for a question in some modes, cheapest first, by which stations read and drive which. Immutable. */
 final class Rungs {
@@ -30,7 +30,9 @@ final class Rungs {
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         modes.stream().map(line::mode).forEach(this::add);
-        stations.stream().filter(index -> line.stations().get(index).composite()).forEach(composite::set);
+        stations.stream()
+                .filter(index -> line.stations().get(index).composite())
+                .forEach(composite::set);
         timed = modes.stream()
                 .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
                 .anyMatch(stop -> stop > 0);

@@ -53,7 +53,8 @@ final class SafetyDuties {
             case Question.NoLostEvent(RequiredEvent event) ->
                 Optional.ofNullable(events.get(keyOf(event)))
                         .map(taken -> List.of(new SafetyDuty(event.configuration(), taken)));
-            case Question.PropertyHolds(int index) when questions.claim(index) instanceof Claim.Holds claim ->
+            case Question.PropertyHolds(int index)
+            when questions.claim(index) instanceof Claim.Holds claim ->
                 claim.formula().equals(StateFormula.truth())
                         ? Optional.of(List.of())
                         : ClaimForms.underAlways(claim.formula())
@@ -82,7 +83,8 @@ final class SafetyDuties {
             case StateFormula.Marking(List<Formula> formulas) ->
                 Optional.of(modes.mapToObj(mode -> always(mode, new Formula.Not(formulas.get(mode))))
                         .toList());
-            case Fires steps when mayBeStep ->
+            case Fires steps
+            when mayBeStep ->
                 Optional.of(modes.mapToObj(mode -> new SafetyDuty(mode, new SafetyDuty.Taken(steps, none())))
                         .toList());
             default -> Optional.empty();

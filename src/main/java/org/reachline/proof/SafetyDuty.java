@@ -3,9 +3,9 @@ package org.reachline.proof;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.StateFormula.Fires;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.StationLine;
 
 /** Something that each reachable state of one mode must keep, or each of its steps. */
 record SafetyDuty(int mode, Subject subject) {

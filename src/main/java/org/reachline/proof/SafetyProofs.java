@@ -22,9 +22,9 @@ import org.reachline.model.Formula;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.StationLine;
 
 /**
  * Proves invariants, required events and all else that is about single states and steps. Each condition that is proved becomes a lemma for
@@ -156,7 +156,8 @@ final class SafetyProofs {
     void postUnenteredModes() {
         BitSet mayBeEntered = new BitSet();
         Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
-                        .filter(change -> !(closings.get(change) instanceof SafetyDuty closed && proved.containsKey(closed)))
+                        .filter(change ->
+                                !(closings.get(change) instanceof SafetyDuty closed && proved.containsKey(closed)))
                         .map(LineSwitch::target)
                         .toList())
                 .breadthFirst(line.model().initial())

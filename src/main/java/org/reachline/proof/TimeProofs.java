@@ -10,8 +10,8 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.StationLine;
 import org.reachline.semantics.warning.TimeLockProof;
 
 /** Proves from the nets' structure that time goes on. That holds only among finitely many states, so it waits for the bounds. Thread-safe. */
@@ -65,7 +65,9 @@ final class TimeProofs {
         return loopFree.computeIfAbsent(
                 List.of(modes, switches),
                 _ -> ZenoProof.areRuledOut(
-                        line, modes, switches.stream().mapToObj(line.switches()::get).toList()));
+                        line,
+                        modes,
+                        switches.stream().mapToObj(line.switches()::get).toList()));
     }
 
     private boolean hasTimers(int mode) {

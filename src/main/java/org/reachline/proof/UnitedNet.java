@@ -19,8 +19,8 @@ import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.cover.Logic;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.ModeOfLine;
+import org.reachline.proof.line.StationLine;
 import org.reachline.semantics.warning.TimeLockProof;
 
 /** The transitions of some modes in one net over the line's places, so that any of them may fire after any other. Immutable. */
@@ -38,7 +38,8 @@ final class UnitedNet {
      *
      * @param delayed whether some window opens late. It restarts that clock, so it fires at most once in an instant, and not at a start.
      */
-    private record Member(String name, List<Take> takes, List<Put> puts, Formula guard, boolean forced, boolean delayed) {}
+    private record Member(
+            String name, List<Take> takes, List<Put> puts, Formula guard, boolean forced, boolean delayed) {}
 
     UnitedNet(StationLine line, Collection<Integer> modes) {
         leastTokens = new int[line.placeCount()];
@@ -90,12 +91,13 @@ final class UnitedNet {
         List<Place> places = IntStream.range(0, mostTokens.length)
                 .mapToObj(place -> new Place("", leastTokens[place] == mostTokens[place] ? mostTokens[place] : 2))
                 .toList();
-        List<Transition> transitions = IntStream.range(0, members.size())
-                .mapToObj(this::transitionOf)
-                .toList();
+        List<Transition> transitions =
+                IntStream.range(0, members.size()).mapToObj(this::transitionOf).toList();
         Configuration net = new Configuration("", places, transitions, List.of(), List.of(), Location.NONE);
         return TimeLockProof.loopsOf(
-                        net, index -> !members.get(index).delayed && !members.get(index).guard.equals(Logic.FALSE))
+                        net,
+                        index -> !members.get(index).delayed
+                                && !members.get(index).guard.equals(Logic.FALSE))
                 .isEmpty();
     }
 

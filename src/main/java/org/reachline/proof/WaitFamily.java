@@ -32,8 +32,10 @@ record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properti
         ClaimForms.openFamilies(board, Claim.LeadsTo.class, WaitFamily::withoutBounds)
                 .forEach((text, properties) -> {
                     if (isPlain(text.trigger()) && isPlain(text.response())) {
-                        String name =
-                                board.questions().properties().get(properties.getFirst()).name();
+                        String name = board.questions()
+                                .properties()
+                                .get(properties.getFirst())
+                                .name();
                         List<?> key = List.of(name, text.trigger() instanceof Fires, text.response() instanceof Fires);
                         WaitFamily known = families.get(key);
                         WaitFamily family = families.computeIfAbsent(
@@ -60,7 +62,8 @@ record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properti
     }
 
     private boolean isApartFrom(Claim.LeadsTo text) {
-        return modes().noneMatch(mode -> text.scope().covers(mode) && textIn(mode).isPresent());
+        return modes().noneMatch(
+                        mode -> text.scope().covers(mode) && textIn(mode).isPresent());
     }
 
     private IntStream modes() {
@@ -90,7 +93,8 @@ record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properti
     private StateFormula joined(Function<Claim.LeadsTo, StateFormula> side) {
         if (side.apply(texts.getFirst()) instanceof Fires) {
             return new Fires(modes().mapToObj(mode -> textIn(mode)
-                            .map(text -> ((Fires) side.apply(text)).transitions().get(mode))
+                            .map(text ->
+                                    ((Fires) side.apply(text)).transitions().get(mode))
                             .orElse(List.of()))
                     .toList());
         }

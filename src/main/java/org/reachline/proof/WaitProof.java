@@ -2,7 +2,6 @@ package org.reachline.proof;
 
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +23,9 @@ import org.reachline.proof.cover.WaitQuery;
 import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineCondition;
-import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
-import org.reachline.property.WaitCarrying;
+import org.reachline.proof.line.StationLine;
 
 /**
  * Proves one {@code leads to} in the modes of one cluster. It bounds the times of all waits together, and then again of those whose own
@@ -89,7 +86,10 @@ final class WaitProof {
 
     private void boundLongest(Rung rung) {
         for (List<Integer> left; !(left = open(index -> !ending.containsKey(index))).isEmpty(); ) {
-            long limit = left.stream().mapToLong(index -> claimOf(index).limit()).max().orElseThrow();
+            long limit = left.stream()
+                    .mapToLong(index -> claimOf(index).limit())
+                    .max()
+                    .orElseThrow();
             Long time = timeOn(rung, left, false, limit);
             if (time == null) {
                 return;
@@ -103,7 +103,10 @@ final class WaitProof {
 
     private void boundShortest(Rung rung) {
         for (List<Integer> left; !(left = open(this::lacksShortest)).isEmpty(); ) {
-            long least = left.stream().mapToLong(index -> claimOf(index).least()).min().orElseThrow();
+            long least = left.stream()
+                    .mapToLong(index -> claimOf(index).least())
+                    .min()
+                    .orElseThrow();
             Long time = timeOn(rung, left, true, least);
             if (time == null) {
                 return;
@@ -142,9 +145,11 @@ final class WaitProof {
         Optional<PathQuery.Proofs> proofs =
                 cluster.ask(cover, new PathQuery(List.of(new PathQuery.Asked(formula, true)), rung.mostZones()), rung);
         for (int index : left) {
-            Stream<Integer> judged = cluster.modes.stream().filter(claimOf(index).scope()::judges);
+            Stream<Integer> judged =
+                    cluster.modes.stream().filter(claimOf(index).scope()::judges);
             if (proofs.isPresent()
-                    && judged.map(cover::modeOf).allMatch(proofs.get().everywhere().getFirst()::get)) {
+                    && judged.map(cover::modeOf)
+                            .allMatch(proofs.get().everywhere().getFirst()::get)) {
                 ending.put(index, new Ruling.Passed(rung.words()));
             }
         }
@@ -174,7 +179,8 @@ final class WaitProof {
             builder.have(CoverBuilder.Switches.ALL);
         }
         return new WaitSides(
-                builder.fact(mode -> judges.test(mode) ? stateOf(trigger, mode, true) : LineCondition.FALSE, true),
+                builder.fact(
+                        mode -> judges.test(mode) ? stateOf(trigger, mode, true) : LineCondition.constant(false), true),
                 signalOf(trigger, builder),
                 builder.fact(mode -> stateOf(response, mode, false), false),
                 builder.fact(mode -> stateOf(response, mode, false), true),

@@ -7,9 +7,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.reachline.model.ordering.StrongParts;
-import org.reachline.proof.line.StationLine;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Station;
+import org.reachline.proof.line.StationLine;
 
 /**
  * Rules out from the nets' structure that a path with finitely many states has infinitely many steps in one instant, whatever switches come

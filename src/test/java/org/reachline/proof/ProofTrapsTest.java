@@ -81,15 +81,14 @@ class ProofTrapsTest {
     @ParameterizedTest
     @CsvSource({"21, true", "20, false"})
     void anInterfacesEarlyEdgeIsNotDueBeforeItsLateOne(int limit, boolean holds) {
-        Board board = climb(STATION.formatted(
-                """
+        Board board =
+                climb(STATION.formatted("""
                 place delayed
                 transition detour : busy[3, 4] -> aside
                 transition back : aside[9, inf] -> delayed
                 transition late : delayed[3, 4] -> idle
                 output event other = late
-                """,
-                "belt.leave leads to belt.loaded or s.c.delayed within " + (limit - 4)));
+                """, "belt.leave leads to belt.loaded or s.c.delayed within " + (limit - 4)));
         assertThat(proofOf(board, "claim").isPresent()).isEqualTo(holds);
     }
 

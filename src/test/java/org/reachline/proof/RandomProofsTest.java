@@ -14,9 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.decide.Board;
-import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
-import org.reachline.decide.Resources;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
 import org.reachline.model.Location;
@@ -96,7 +94,9 @@ class RandomProofsTest {
                 String subject = question instanceof Question.PropertyHolds(int index)
                         ? parsed.properties().get(index).title()
                         : "";
-                assertThat(holds).as("%s %s by %s, %s", question, subject, pass, title).isTrue();
+                assertThat(holds)
+                        .as("%s %s by %s, %s", question, subject, pass, title)
+                        .isTrue();
                 if (question instanceof Question.PropertyHolds(int index)) {
                     compareBounds(pass, verdicts.get(index), subject + ", " + title);
                 }
@@ -189,7 +189,8 @@ class RandomProofsTest {
                     state -> interpreter.edges(state).stream()
                             .anyMatch(edge -> lost.event().isLostBy(state.configuration(), edge.move()));
                 case Question.NoKeepLoss loss -> loss.loss()::occursIn;
-                case Question.NothingToKeep unkept -> state -> !unkept.harmless().holds(state.marking());
+                case Question.NothingToKeep unkept ->
+                    state -> !unkept.harmless().holds(state.marking());
                 case Question.NeverEntered _ -> _ -> true;
                 case Question.NoSwitchOnlyState _ -> this::onlySwitches;
             };
@@ -201,7 +202,9 @@ class RandomProofsTest {
             return !moves.isEmpty()
                     && moves.stream()
                             .allMatch(move -> move instanceof Move.Reconfigure change
-                                    && !model.switches().get(change.switchIndex()).urgent());
+                                    && !model.switches()
+                                            .get(change.switchIndex())
+                                            .urgent());
         }
     }
 }

@@ -89,7 +89,11 @@ final class RandomStationLines {
             text.append(shared).append("}\n");
         }
         for (int index = modes == 1 ? dice.between(0, 1) : dice.between(modes, 2 * modes); index > 0; index--) {
-            addSwitch(index % modes, dice.chance(0.7) ? (index + 1) % modes : dice.between(0, modes - 1), stations, present);
+            addSwitch(
+                    index % modes,
+                    dice.chance(0.7) ? (index + 1) % modes : dice.between(0, modes - 1),
+                    stations,
+                    present);
         }
         Module common = partsOf(stations, List.of(0, 1), "s");
         text.append("initial C0\nproperty home : AG EF in C0\n");
@@ -119,8 +123,9 @@ final class RandomStationLines {
     }
 
     private static Module partsOf(List<Module> modules, List<Integer> indexes, String prefix) {
-        List<Module> parts =
-                indexes.stream().map(index -> modules.get(index).as(prefix + index)).toList();
+        List<Module> parts = indexes.stream()
+                .map(index -> modules.get(index).as(prefix + index))
+                .toList();
         return new Module(
                 "",
                 parts.stream().flatMap(part -> part.places.stream()).toList(),
@@ -147,19 +152,23 @@ final class RandomStationLines {
         List<Module> children = IntStream.range(0, dice.chance(0.8) ? 2 : 3)
                 .mapToObj(_ -> machine())
                 .toList();
-        Module whole = partsOf(children, IntStream.range(0, children.size()).boxed().toList(), "m");
+        Module whole =
+                partsOf(children, IntStream.range(0, children.size()).boxed().toList(), "m");
         String name = "S" + names++;
         text.append("module %s(d) {\n ".formatted(name)).append(PORTS.formatted(dice.chance(0.1) ? "required " : ""));
-        text.append(lines(children.size(), index -> " instance m%d : %s(d)".formatted(index, children.get(index).name)));
+        text.append(lines(
+                children.size(), index -> " instance m%d : %s(d)".formatted(index, children.get(index).name)));
         wires(children.size(), "m", true).forEach(text::append);
         for (String output : List.of("condition q", "event o")) {
-            text.append(lines(2, index -> " output %s%d = m%d.%s%d"
-                    .formatted(
-                            output,
-                            index,
-                            dice.between(0, children.size() - 1),
-                            output.substring(output.length() - 1),
-                            dice.between(0, 1))));
+            text.append(lines(
+                    2,
+                    index -> " output %s%d = m%d.%s%d"
+                            .formatted(
+                                    output,
+                                    index,
+                                    dice.between(0, children.size() - 1),
+                                    output.substring(output.length() - 1),
+                                    dice.between(0, 1))));
         }
         text.append(claims(whole)).append("}\n");
         return new Module(name, whole.places, whole.transitions);
@@ -174,7 +183,8 @@ final class RandomStationLines {
                 .mapToObj(index -> "t" + index)
                 .toList();
         Module module = new Module("M" + names++, places, steps);
-        text.append("module %s(d) {\n ".formatted(module.name)).append(PORTS.formatted(dice.chance(0.3) ? "required " : ""));
+        text.append("module %s(d) {\n ".formatted(module.name))
+                .append(PORTS.formatted(dice.chance(0.3) ? "required " : ""));
         text.append(" place p0 = 1, %s%s\n".formatted(String.join(", ", places.subList(1, size)), counts ? ", n" : ""));
         String lastWindow = "";
         for (int index = 0; index < steps.size(); index++) {
@@ -217,7 +227,8 @@ final class RandomStationLines {
     }
 
     private String guard(List<String> places) {
-        return dice.of(List.of("c0", "c0", "c1", "not c0", "not c1", "c0 or c1", "c0 and not c1", "c1 or " + dice.of(places)));
+        return dice.of(
+                List.of("c0", "c0", "c1", "not c0", "not c1", "c0 or c1", "c0 and not c1", "c1 or " + dice.of(places)));
     }
 
     private String claims(Module module) {
@@ -234,7 +245,9 @@ final class RandomStationLines {
     private String state(Module module, String word) {
         return dice.chance(0.3) && word.equals("or")
                 ? dice.of(module.places)
-                : "%s %s %s%s".formatted(dice.of(module.places), word, dice.chance(0.2) ? "not " : "", dice.of(module.places));
+                : "%s %s %s%s"
+                        .formatted(
+                                dice.of(module.places), word, dice.chance(0.2) ? "not " : "", dice.of(module.places));
     }
 
     private String property(Module module) {

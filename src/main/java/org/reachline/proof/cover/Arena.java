@@ -128,7 +128,8 @@ final class Arena {
                 goals,
                 source -> through.get(source)
                         && anyEdge(
-                                source, edge -> isTaken(edge) && found.get(graph.knownTarget(edge)) && edges.test(edge)));
+                                source,
+                                edge -> isTaken(edge) && found.get(graph.knownTarget(edge)) && edges.test(edge)));
         return found;
     }
 

@@ -19,6 +19,8 @@ public record Automaton(List<BitSet> phases, List<Part> modes) {
     public static final int ABSENT = -1;
 
     /**
+     * What the station does in one mode.
+     *
      * @param declared the phase of the mode's declared marking
      * @param caps by phase, the clock's greatest value
      */

@@ -42,7 +42,8 @@ public final class CoverSearch {
         this.net = net;
         this.memory = memory;
         this.mostWork = mostWork;
-        workPerMarking = (net.placeCount() + net.modes().getFirst().transitions().size()) / LOOKS_PER_MOVE;
+        workPerMarking =
+                (net.placeCount() + net.modes().getFirst().transitions().size()) / LOOKS_PER_MOVE;
     }
 
     static NoVerdictException tooLarge() {

@@ -61,7 +61,8 @@ final class EndlessPaths {
         BitSet sources = arena.where(marking -> among.get(marking) && arena.anyEdge(marking, edges));
         for (Set<Integer> part : partsOf(sources.stream().boxed().toList(), sources::get, edges)) {
             part.stream()
-                    .filter(marking -> !targetsOf(marking, part::contains, edges).isEmpty())
+                    .filter(marking ->
+                            !targetsOf(marking, part::contains, edges).isEmpty())
                     .forEach(onCycles::set);
         }
         return onCycles;

@@ -118,9 +118,8 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
             if (move.change() == null && (after & RESTART) != 0) {
                 int[] window = windows.get(graph.mode(source))
-                        .computeIfAbsent(
-                                new Passage(phaseOf(source, tag), phaseOf(target, after)),
-                                _ -> new int[] {Automaton.UNBOUNDED, 0});
+                        .computeIfAbsent(new Passage(phaseOf(source, tag), phaseOf(target, after)), _ ->
+                                new int[] {Automaton.UNBOUNDED, 0});
                 window[0] = Math.min(window[0], OpenZones.lowest(moments, rows - 1));
                 window[1] = Math.max(window[1], boundOf(moments, rows));
             }

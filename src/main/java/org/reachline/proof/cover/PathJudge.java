@@ -109,8 +109,8 @@ final class PathJudge {
 
     /** Without switches, a path may end where an urgent one is open. With them, it may take them for ever in no time. */
     private BitSet mustReach(PathFormula goal, FairSignals fairness) {
-        BitSet ends = arena.where(
-                marking -> switching ? arena.anyEdge(marking, this::leaves) : graph.mayBeFrozen(marking));
+        BitSet ends =
+                arena.where(marking -> switching ? arena.anyEdge(marking, this::leaves) : graph.mayBeFrozen(marking));
         return arena.allBut(
                 EndlessPaths.from(arena, arena.allBut(surely(goal)), this::isOnPaths, this::isSwitch, ends, fairness));
     }

@@ -89,8 +89,12 @@ public final class CoverBuilder {
         for (int mode : modes) {
             Set<Integer> all = new HashSet<>(steps.transitions().get(mode));
             Set<Integer> hidden = new HashSet<>(all);
-            hidden.removeIf(index -> !places.interfaces.containsKey(line.mode(mode).stationOf()[index]));
-            for (int station : hidden.stream().map(index -> line.mode(mode).stationOf()[index]).distinct().toList()) {
+            hidden.removeIf(
+                    index -> !places.interfaces.containsKey(line.mode(mode).stationOf()[index]));
+            for (int station : hidden.stream()
+                    .map(index -> line.mode(mode).stationOf()[index])
+                    .distinct()
+                    .toList()) {
                 Boundary boundary = places.interfaceOf(station).boundary();
                 boundary.signalsIn(mode, line).stream()
                         .skip(boundary.inputs().size())
@@ -149,7 +153,8 @@ public final class CoverBuilder {
         }
         BitSet entries = new BitSet();
         modes.stream()
-                .filter(mode -> line.isEntry(mode) && (wanted != Switches.ALL || mode == line.model().initial()))
+                .filter(mode -> line.isEntry(mode)
+                        && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
         CoverNet net = new CoverNet(
                 line.model().rules(), places.tokenLimits, List.copyOf(alike.keySet()), entries, switchesOf(modeOf));
@@ -205,8 +210,7 @@ public final class CoverBuilder {
                 !isExact(port.station()),
                 allowed == null
                         ? null
-                        : new CoverMode.Arrivals(
-                                places.bounds(port.station(), boundary.observables(), true), allowed));
+                        : new CoverMode.Arrivals(places.bounds(port.station(), boundary.observables(), true), allowed));
     }
 
     private List<CoverSwitch> switchesOf(Map<Integer, Integer> modeOf) {

@@ -140,7 +140,8 @@ final class InterfaceEdges {
                 if (signal < inputCount) {
                     inputs.set(firstPort + signal);
                 } else {
-                    guards.add(places.bound(mode.guards().get(signals.get(signal).getFirst()), true));
+                    guards.add(
+                            places.bound(mode.guards().get(signals.get(signal).getFirst()), true));
                     option = start == Start.SEVERAL ? NO_OPTION : optionOf.getOrDefault(signal, option);
                 }
             }

@@ -12,16 +12,13 @@ import org.reachline.proof.cover.Logic;
 
 /** A formula over a line's places, cut into its largest parts that each read one station. */
 public sealed interface LineCondition {
-    LineCondition TRUE = new Junction(true, List.of());
-    LineCondition FALSE = new Junction(false, List.of());
-
     /** A formula that reads some stations: one, unless it is a single comparison. */
     record Part(BitSet stations, Formula formula) implements LineCondition {}
 
     record Junction(boolean needsAll, List<LineCondition> operands) implements LineCondition {}
 
     static LineCondition constant(boolean value) {
-        return value ? TRUE : FALSE;
+        return new Junction(value, List.of());
     }
 
     /** Takes a formula in which no comparison is constant. */

@@ -46,7 +46,8 @@ final class ModeTransitions {
     ModeTransitions(CoverPlaces places, ModeOfLine mode) {
         this.places = places;
         this.mode = mode;
-        places.exact.stream().forEach(station -> mode.transitionsOf().get(station).forEach(this::addExact));
+        places.exact.stream()
+                .forEach(station -> mode.transitionsOf().get(station).forEach(this::addExact));
     }
 
     private void addExact(int real) {

@@ -49,7 +49,8 @@ public final class StationLine {
                 modes.get(mode)
                         .guards()
                         .add(condition(
-                                mode, TokenCondition.join(true, transition.guard()).formula()));
+                                mode,
+                                TokenCondition.join(true, transition.guard()).formula()));
             }
         }
         switches = model.switches().stream().map(this::newSwitch).toList();

@@ -156,8 +156,7 @@ final class SafetyProofs {
     void postUnenteredModes() {
         BitSet mayBeEntered = new BitSet();
         Traverser.<Integer>forGraph(mode -> line.switchesFrom(mode).stream()
-                        .filter(change ->
-                                !(closings.get(change) instanceof SafetyDuty closed && proved.containsKey(closed)))
+                        .filter(change -> !closings.containsKey(change) || !proved.containsKey(closings.get(change)))
                         .map(LineSwitch::target)
                         .toList())
                 .breadthFirst(line.model().initial())

@@ -85,7 +85,7 @@ final class WaitProof {
     }
 
     private void boundLongest(Rung rung) {
-        for (List<Integer> left; !(left = open(index -> !ending.containsKey(index))).isEmpty(); ) {
+        for (List<Integer> left = open(this::lacksEnd); !left.isEmpty(); left = open(this::lacksEnd)) {
             long limit = left.stream()
                     .mapToLong(index -> claimOf(index).limit())
                     .max()
@@ -102,7 +102,7 @@ final class WaitProof {
     }
 
     private void boundShortest(Rung rung) {
-        for (List<Integer> left; !(left = open(this::lacksShortest)).isEmpty(); ) {
+        for (List<Integer> left = open(this::lacksShortest); !left.isEmpty(); left = open(this::lacksShortest)) {
             long least = left.stream()
                     .mapToLong(index -> claimOf(index).least())
                     .min()
@@ -114,6 +114,10 @@ final class WaitProof {
             left.stream().filter(index -> time >= claimOf(index).least()).forEach(index -> shortest.put(index, time));
             post();
         }
+    }
+
+    private boolean lacksEnd(int property) {
+        return !ending.containsKey(property);
     }
 
     private boolean lacksShortest(int property) {
@@ -134,7 +138,7 @@ final class WaitProof {
 
     private void proveEnding(Rung rung) {
         List<Integer> left =
-                open(index -> !ending.containsKey(index) && claimOf(index).limit() == Claim.LeadsTo.NO_LIMIT);
+                open(index -> lacksEnd(index) && claimOf(index).limit() == Claim.LeadsTo.NO_LIMIT);
         if (left.isEmpty() || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }

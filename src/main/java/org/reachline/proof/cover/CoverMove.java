@@ -42,6 +42,10 @@ record CoverMove(
         return change != null && change.target() == CoverSwitch.EXIT;
     }
 
+    boolean isUrgentSwitch() {
+        return change != null && change.urgent();
+    }
+
     boolean has(int signal) {
         return signal >= 0 && signals.get(signal);
     }

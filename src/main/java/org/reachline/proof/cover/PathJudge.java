@@ -116,7 +116,7 @@ final class PathJudge {
     }
 
     private BitSet waitsEnd(WaitSides sides, FairSignals fairness) {
-        IntPredicate urgent = edge -> graph.move(edge).change() instanceof CoverSwitch change && change.urgent();
+        IntPredicate urgent = edge -> graph.move(edge).isUrgentSwitch();
         BitSet endless = EndlessPaths.from(
                 arena,
                 arena.where(marking -> !graph.holds(sides.answers(), marking)),

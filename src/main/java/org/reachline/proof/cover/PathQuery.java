@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Asks in which modes some formulas about paths hold. They share one search. */
 public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQuery<PathQuery.Proofs> {
-    /** @param switching whether its paths may take switches */
+    /** A formula, and whether its paths may take switches. */
     public record Asked(PathFormula formula, boolean switching) {}
 
     /** For each formula, the modes in all of whose reachable states it holds, and the entries in whose declared state it does. */

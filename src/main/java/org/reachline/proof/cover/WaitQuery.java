@@ -90,8 +90,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            CoverSwitch change = move.change();
-            if (change != null && change.urgent() && tag == OPEN && after == OPEN) {
+            if (move.isUrgentSwitch() && tag == OPEN && after == OPEN) {
                 urgentSwitches.putEdge(source, target);
             }
         }

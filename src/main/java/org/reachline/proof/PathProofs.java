@@ -43,37 +43,38 @@ final class PathProofs {
     }
 
     void prove() {
-        Map<PathGoal, Reads> reads = new HashMap<>();
-        for (PathGoal goal : goals.keySet()) {
-            Reads own = ClaimForms.readsOf(List.of(goal.formula), cluster.line, cluster.modes);
-            reads.put(goal, own);
-            if (effort == Effort.SLICES && goal.kind == PathGoal.Kind.FORMULA) {
-                cluster.rungs.slices(own.stations(cluster.line, cluster.modes), effort).stream()
-                        .limit(1)
-                        .forEach(alone -> attempt(alone, List.of(goal), withFairLines(own, goal)));
+        List<PathGoal> formulas = goals.keySet().stream()
+                .filter(goal -> goal.kind == PathGoal.Kind.FORMULA)
+                .toList();
+        List<PathGoal> builtIn =
+                goals.keySet().stream().filter(goal -> !formulas.contains(goal)).toList();
+        if (effort == Effort.SLICES) {
+            formulas.forEach(goal -> attemptOnOwnRungs(goal, 1));
+            // The line's search answers these too, if it is needed at all.
+            if (formulas.stream().noneMatch(this::isWanted)) {
+                attemptOnEachStation(builtIn);
             }
+            return;
         }
         List<Rung> plainLines = cluster.rungs.lines(new BitSet(), effort);
         plainLines.stream().limit(1).forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
-        for (PathGoal goal : goals.keySet()) {
-            Reads own = reads.getOrDefault(goal, Reads.NOTHING);
-            if (goal.kind == PathGoal.Kind.FORMULA && effort != Effort.SLICES) {
-                cluster.rungs
-                        .all(own.stations(cluster.line, cluster.modes), effort)
-                        .forEach(rung -> attempt(rung, List.of(goal), withFairLines(own, goal)));
-            }
-        }
-        List<PathGoal> builtIn = goals.keySet().stream()
-                .filter(goal -> goal.kind != PathGoal.Kind.FORMULA)
-                .toList();
-        if (effort != Effort.SLICES) {
-            cluster.rungs.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
-        }
+        attemptOnEachStation(builtIn);
+        formulas.forEach(goal -> attemptOnOwnRungs(goal, Integer.MAX_VALUE));
         plainLines.stream().skip(1).forEach(line -> attempt(line, builtIn, Reads.NOTHING));
     }
 
-    private static Reads withFairLines(Reads reads, PathGoal goal) {
-        return FairLines.addTo(reads, goal.scope.fairness());
+    private void attemptOnOwnRungs(PathGoal goal, int mostRungs) {
+        if (isWanted(goal)) {
+            Reads reads = ClaimForms.readsOf(List.of(goal.formula), cluster.line, cluster.modes);
+            cluster.rungs.all(reads.stations(cluster.line, cluster.modes), effort).stream()
+                    .limit(mostRungs)
+                    .forEach(rung -> attempt(rung, List.of(goal), FairLines.addTo(reads, goal.scope.fairness())));
+        }
+    }
+
+    /** One station that never stops is enough to rule out deadlocks and standstills. */
+    private void attemptOnEachStation(List<PathGoal> builtIn) {
+        cluster.rungs.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
     }
 
     private Rung alone(int station) {

@@ -137,8 +137,7 @@ final class WaitProof {
     }
 
     private void proveEnding(Rung rung) {
-        List<Integer> left =
-                open(index -> lacksEnd(index) && claimOf(index).limit() == Claim.LeadsTo.NO_LIMIT);
+        List<Integer> left = open(index -> lacksEnd(index) && claimOf(index).limit() == Claim.LeadsTo.NO_LIMIT);
         if (left.isEmpty() || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }

@@ -19,6 +19,9 @@ public final class CoverSearch {
     /** A comparison of two zones costs about this part of a move. */
     private static final int COMPARISONS_PER_MOVE = 4;
 
+    /** A move from a zone with many clocks counts as several. */
+    private static final int BOUNDS_PER_MOVE = 128;
+
     private static final int LOOKS_PER_MOVE = 64;
     private static final int EXPANSIONS_PER_POLL = 256;
 
@@ -161,7 +164,7 @@ public final class CoverSearch {
             for (int edge = graph.firstEdge(source); edge < graph.firstEdge(source + 1); edge++) {
                 CoverMove move = graph.move(edge);
                 for (int at = 0; at < length && !move.isExit(); at += size) {
-                    work++;
+                    work += 1 + size / BOUNDS_PER_MOVE;
                     if (restrict(at, rows, move.windows())) {
                         take(tag, source, edge, move, rows);
                     }

@@ -56,7 +56,7 @@ public final class Matrices {
      * Whether the ranges of some difference in two zones lie more than a gap apart. With a gap of 0 the zones are then disjoint, and with 1
      * they do not touch either. Some disjoint zones are not apart.
      */
-    public static boolean areApart(long[] one, long[] other, int rows, int gap) {
+    public static boolean areApart(long[] one, long[] other, int rows, long gap) {
         for (int i = 0; i < rows; i++) {
             for (int j = i + 1; j < rows; j++) {
                 int cell = i * rows + j;
@@ -82,4 +82,10 @@ public final class Matrices {
         }
         return true;
     }
+
+/** Whether a zone lies in one of the first few of some others. The last are tried first. */
+@SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
+static boolean isWithinAny(long[] inner, long[][] outers, int count, int rows) {
+ for (int index = count - 1; index >= 0; index--) { if (outers[index] == inner || isWithin(inner, outers[index], rows)) { return true; } }
+ return false; }
 }

@@ -21,9 +21,8 @@ final class Subtraction {
     private int top;
     private long cutsLeft;
 
-    void clear() {
-        top = 0;
-    }
+    /** Takes these as the others. */
+void load(ZoneList others) { top = 0; for (int index = 0; index < others.count; index++) { push(others.zones[index]); } }
 
     void push(long[] other) {
         if (top == stack.length) {

@@ -27,7 +27,10 @@ public final class ZoneSet {
     @Nullable
     BigInteger size;
 
-    ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
+    /** Has the same zones, if they are many and any thread has searched them. */
+volatile @Nullable ZoneTree tree;
+
+ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
         this.label = label;
         this.rows = rows;
         this.timed = timed;
@@ -41,7 +44,7 @@ public final class ZoneSet {
 
     /** Sets with the same zones have the same hash, in whatever order. */
     int hash() {
-        int hash = label;
+        ZoneTree all = tree; if (all != null) { return HashCommon.mix(label + all.hashSum); } int hash = label;
         for (long[] zone : zones) {
             hash += Matrices.hashOf(zone);
         }
@@ -63,8 +66,7 @@ public final class ZoneSet {
     /** Gives its zones a mark, and returns the bytes that it takes beside other sets which have been given that. */
     long mark(int mark) {
         long bytes = 64 + (long) Integer.BYTES * zones.length;
-        for (long[] zone : zones) {
-            bytes += Matrices.mark(zone, mark);
+        ZoneTree all = tree; if (all != null) { return bytes + all.mark(mark); } for (long[] zone : zones) { bytes += Matrices.mark(zone, mark);
         }
         return bytes;
     }

@@ -24,8 +24,7 @@ public final class ZoneStore implements ClockSets {
     /** What making a set costs beside its zones. */
     private static final int WORK_PER_SET = 8;
 
-    /** Larger sets do not recur in another order, so they are not sorted. */
-    private static final int MOST_SORTED = 48;
+    
 
     public final ZoneCounts counts;
 
@@ -67,16 +66,11 @@ public final class ZoneStore implements ClockSets {
     }
 
     /** Returns the set that has the zones of a union, which may be none. See {@link ZoneSet#timed}. */
-    public int make(int label, @Nullable WaitEffect timed, ZoneUnion zones) {
-        return make(label, timed, zones, 0);
-    }
+    public int make(int label, @Nullable WaitEffect timed, ZoneUnion zones) { if (zones.count() == 0) { return EMPTY; } ZoneSet set = new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray())); set.tree = zones.shareTree(); return make(set); }
 
-    private int make(int label, @Nullable WaitEffect timed, ZoneUnion zones, int from) {
-        if (zones.count() == from) {
-            return EMPTY;
-        }
-        long[][] stored = zones.toArray(from);
-        for (int next = 1; next < stored.length && stored.length <= MOST_SORTED; next++) {
+    /** Large sets do not recur in another order, so they stay as they are. */
+private static long[][] sorted(long[][] stored) {
+        for (int next = 1; next < stored.length && stored.length <= ZoneUnion.MOST_LISTED; next++) {
             long[] moving = stored[next];
             int at = next;
             for (; at > 0 && Matrices.hashOf(stored[at - 1]) > Matrices.hashOf(moving); at--) {
@@ -84,13 +78,13 @@ public final class ZoneStore implements ClockSets {
             }
             stored[at] = moving;
         }
-        return make(new ZoneSet(label, zones.rows(), timed, stored));
+        return stored;
     }
 
     int make(ZoneSet set) {
         young.add(set);
         youngCells += WORK_PER_SET + (long) set.zones.length * set.rows * set.rows;
-        work += WORK_PER_SET + set.zones.length;
+        work += WORK_PER_SET + set.zones.length / 8;
         return InternedZones.LIMIT + young.size() - 1;
     }
 
@@ -137,7 +131,7 @@ public final class ZoneStore implements ClockSets {
     }
 
     private boolean addToResult(ZoneSet known, ZoneSet offered, Merging merging) {
-        result.load(known.zones, known.rows);
+        result.load(known);
         boolean any = false;
         for (long[] added : offered.zones) {
             any |= result.add(added, merging);
@@ -168,17 +162,13 @@ public final class ZoneStore implements ClockSets {
             return ClockSets.pair(intern(known), EMPTY);
         }
         int union = intern(make(before.label, before.timed, result));
-        return ClockSets.pair(
-                union,
-                freshWanted && result.settled() > 0
-                        ? make(before.label, before.timed, result, result.settled())
-                        : union);
+        long[][] fresh = freshWanted ? result.unsettled() : get(union).zones; return ClockSets.pair(union, fresh.length == result.count() ? union : make(new ZoneSet(before.label, before.rows, before.timed, sorted(fresh))));
     }
 
     /** Returns a set's zones that lie in no single zone of another. */
     public int withoutHeldZones(int set, int other) {
         ZoneSet own = get(set);
-        operand.load(get(other).zones, own.rows);
+        operand.load(get(other));
         result.clear(own.rows);
         for (long[] part : own.zones) {
             if (!operand.holdsInOne(part)) {
@@ -195,24 +185,14 @@ public final class ZoneStore implements ClockSets {
         }
         ZoneSet own = get(set);
         ZoneSet filter = get(other);
-        operand.load(filter.zones, filter.rows);
+        operand.load(filter);
         result.clear(own.rows);
         boolean changed = false;
         for (long[] part : own.zones) {
-            if (own.timed == null && operand.covers(part)) {
-                result.append(part);
-                continue;
-            }
-            changed = true;
-            work += (long) filter.zones.length * own.rows;
-            for (long[] allowed : filter.zones) {
-                if ((own.timed != null || !Matrices.areApart(part, allowed, own.rows, 0))
-                        && zone.load(part, own.rows).intersect(allowed, filter.rows)) {
-                    result.add(zone, Merging.COVER);
-                }
-            }
-        }
-        return changed ? make(own.label, own.timed, result) : set;
+            if (own.timed != null) { changed = true; work += (long) filter.zones.length * own.rows;
+ for (long[] allowed : filter.zones) { if (zone.load(part, own.rows).intersect(allowed, filter.rows)) { result.add(zone, Merging.COVER); } }
+} else if (operand.covers(part)) { result.append(part); } else { changed = true; operand.forEachInside(part, piece -> result.add(piece, Merging.COVER)); } }
+return changed ? make(own.label, own.timed, result) : set;
     }
 
     @Override
@@ -222,7 +202,7 @@ public final class ZoneStore implements ClockSets {
         }
         ZoneSet own = get(set);
         ZoneSet taken = get(other);
-        operand.load(get(taken.timed == null ? other : lasting(other, 0)).zones, own.rows);
+        operand.load(get(taken.timed == null ? other : lasting(other, 0)));
         result.clear(own.rows);
         boolean changed = false;
         for (long[] part : own.zones) {
@@ -242,7 +222,7 @@ public final class ZoneStore implements ClockSets {
             return part == whole;
         }
         ZoneSet own = get(part);
-        operand.load(own.zones, own.rows);
+        operand.load(own);
         for (long[] wanted : get(whole).zones) {
             if (!operand.covers(wanted)) {
                 return false;

@@ -1,29 +1,42 @@
 package org.reachline.states.zones;
-
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.function.Consumer;
 
 /**
  * Collects zones with the same rows, which may overlap. It always has exactly the points that it was given, but for {@link Merging#HULL}.
  * Each zone that it takes lies in no single earlier one, so additions from a finite range come to an end.
  *
- * <p>It allocates only the zones that it keeps. One thread uses it at a time.
+ * <p>It allocates only the zones that it keeps, and a {@link ZoneTree} once those are many. One thread uses it at a time.
  */
 public final class ZoneUnion {
-    /** A test whether several zones cover one gives up after so many cuts, since a no costs only time. */
-    private static final int MOST_CUTS = 30;
+ /** More zones than these are searched by a tree. */
+ static final int MOST_LISTED = 40;
 
-    private final Subtraction others = new Subtraction();
-    private final HullTest hullTest = new HullTest(others);
-    private final Zone offered = new Zone();
-    private Zone grown = new Zone();
-    private Zone hull = new Zone();
-    private long[][] zones = new long[8][];
-    private int[] near = new int[8];
-    private int rows;
-    private int count;
-    private int settled;
+ /** A test whether several zones cover one gives up after so many cuts, since a no costs only time. */
+ private static final int MOST_CUTS = 30;
+
+ private static final AtomicLong LAST_OWNER = new AtomicLong();
+
+ private final Subtraction others = new Subtraction();
+ private final HullTest hullTest = new HullTest(others);
+ private final Zone offered = new Zone();
+ private final ZoneList near = new ZoneList();
+
+ /** All its zones, the settled ones first. With a tree, they are only those that came after it was settled, and some may have been dropped. */
+ private final ZoneList listed = new ZoneList();
+
+ private Zone grown = new Zone();
+ private Zone hull = new Zone();
+ private @Nullable ZoneTree tree;
+
+ /** Its name as the owner of a tree's nodes, or 0 while it owns none. */
+ private long owner;
+
+ private int rows;
+ private int settled;
 
     /** How hard an addition tries to keep the zones few. */
     public enum Merging {
@@ -37,202 +50,156 @@ public final class ZoneUnion {
         HULL
     }
 
-    /** Begins anew, with no zones. */
-    @CanIgnoreReturnValue
-    public ZoneUnion clear(int newRows) {
-        rows = newRows;
-        count = 0;
-        settled = 0;
-        return this;
-    }
 
-    /** Begins anew, with some stored zones as they are. They are {@link #settled}. */
-    @CanIgnoreReturnValue
-    public ZoneUnion load(long[][] stored, int newRows) {
-        clear(newRows);
-        reserve(stored.length);
-        System.arraycopy(stored, 0, zones, 0, stored.length);
-        count = stored.length;
-        settled = count;
-        return this;
-    }
+ /** Begins anew, with no zones. */
+ @CanIgnoreReturnValue
+ public ZoneUnion clear(int newRows) { rows = newRows; listed.count = 0; settled = 0; tree = null; owner = 0; return this; }
 
-    public int rows() {
-        return rows;
-    }
+ /** Begins anew, with some stored zones as they are. They are {@link #settle}d. */
+ @CanIgnoreReturnValue
+ public ZoneUnion load(long[][] stored, int newRows) { clear(newRows); listed.load(stored, stored.length); settle(); return this; }
 
-    public int count() {
-        return count;
-    }
+ /** Does the same with the zones of a set. */
+ @CanIgnoreReturnValue
+ public ZoneUnion load(ZoneSet set) {
+  if (set.zones.length <= MOST_LISTED) { return load(set.zones, set.rows); }
+  clear(set.rows);
+  tree = set.tree;
+  if (tree == null) { tree = new ZoneTree(owner(), rows, set.zones.clone(), 0, set.zones.length); set.tree = shareTree(); }
+  return this;
+ }
 
-    /** Returns a stored zone. See {@link Matrices}. */
-    public long[] get(int index) {
-        return zones[index];
-    }
+ public int rows() { return rows; }
 
-    /** Returns how many of its first zones it has had since it was loaded or {@link #settle}d. The others hold all points that came later. */
-    public int settled() {
-        return settled;
-    }
+ public int count() { return tree == null ? listed.count : tree.count; }
 
-    public void settle() {
-        settled = count;
-    }
+ /** Returns its stored zones. See {@link Matrices}. */
+ public long[][] toArray() {
+  if (tree == null) { return Arrays.copyOf(listed.zones, listed.count); }
+  long[][] all = new long[tree.count][];
+  tree.copyTo(all, 0);
+  return all;
+ }
 
-    /** Returns its zones from an index on. */
-    public long[][] toArray(int from) {
-        return Arrays.copyOfRange(zones, from, count);
-    }
+ /** Returns those that it has taken since it was loaded or settled. They hold all the points that came since then. */
+ public long[][] unsettled() {
+  ZoneTree all = tree;
+  return all == null ? Arrays.copyOfRange(listed.zones, settled, listed.count) : Arrays.stream(listed.zones, 0, listed.count).filter(all::has).toArray(long[][]::new);
+ }
 
-    /** Returns how many pairs of zones it has ever compared. */
-    public long comparisons() {
-        return others.comparisons;
-    }
+ public void settle() { listed.count = tree == null ? listed.count : 0; settled = listed.count; }
 
-    /** Takes a stored zone as it is. */
-    public void append(long[] stored) {
-        reserve(count + 1);
-        zones[count++] = stored;
-    }
+ /** Returns its tree, if it has one, which from now on never changes. */
+ @Nullable ZoneTree shareTree() { owner = 0; return tree; }
 
-    /** Returns false if it has found that the zone has no new point, and so has not changed. */
-    @CanIgnoreReturnValue
-    public boolean add(Zone zone, Merging merging) {
-        return add(zone.cells, false, merging);
-    }
+ private long owner() { owner = owner == 0 ? LAST_OWNER.incrementAndGet() : owner; return owner; }
 
-    /** Does the same for a stored zone. */
-    @CanIgnoreReturnValue
-    public boolean add(long[] stored, Merging merging) {
-        return add(stored, true, merging);
-    }
+ /** Returns how many pairs of zones it has ever compared. */
+ public long comparisons() { return others.comparisons + near.comparisons; }
 
-    private boolean add(long[] given, boolean isStored, Merging merging) {
-        int neighbours = findNeighbours(given, merging == Merging.HULL);
-        if (neighbours < 0) {
-            return false;
-        }
-        if (neighbours == 0) {
-            append(isStored ? given : Matrices.copyOf(given, rows));
-            return true;
-        }
-        grown.load(given, rows);
-        boolean several = merging == Merging.COVER && neighbours > 1;
-        if (several) {
-            pushNeighbours(neighbours);
-            if (others.covers(grown, MOST_CUTS)) {
-                return false;
-            }
-            others.push(given);
-        }
-        boolean grew =
-                merging != Merging.INCLUSION && grow(neighbours, merging == Merging.HULL, several ? MOST_CUTS : 0);
-        dropWithinGrown(neighbours);
-        append(isStored && !grew ? given : grown.store());
-        return true;
-    }
+ /** Takes a stored zone as it is. */
+ public void append(long[] stored) {
+  listed.add(stored);
+  if (tree != null) { tree = tree.with(stored, owner()); }
+ }
 
-    /** Lists the zones that may touch one, or all, from the latest to the first. Returns how many they are, or -1 if one of them holds it. */
-    private int findNeighbours(long[] given, boolean all) {
-        int neighbours = 0;
-        if (holdsInOne(given)) {
-            return -1;
-        }
-        for (int index = count - 1; index >= 0; index--) {
-            if (all || !Matrices.areApart(given, zones[index], rows, 1)) {
-                near[neighbours++] = index;
-            }
-        }
-        return neighbours;
-    }
+ /** Returns false if it has found that the zone has no new point, and so has not changed. */
+ @CanIgnoreReturnValue
+ public boolean add(Zone zone, Merging merging) { return add(zone.cells, false, merging); }
 
-    private void pushNeighbours(int neighbours) {
-        others.clear();
-        for (int index = 0; index < neighbours; index++) {
-            others.push(zones[near[index]]);
-        }
-    }
+ /** Does the same for a stored zone. */
+ @CanIgnoreReturnValue
+ public boolean add(long[] stored, Merging merging) { return add(stored, true, merging); }
 
-    private boolean grow(int neighbours, boolean always, int mostCuts) {
-        hullTest.begin(rows);
-        others.comparisons += (long) neighbours * rows;
-        boolean grew = false;
-        for (int index = 0; index < neighbours; index++) {
-            long[] neighbour = zones[near[index]];
-            if (!grown.holds(neighbour)) {
-                hull.load(grown).hull(neighbour);
-                if (always || hullTest.isFilled(hull, grown.cells, neighbour, mostCuts)) {
-                    Zone smaller = grown;
-                    grown = hull;
-                    hull = smaller;
-                    grew = true;
-                }
-            }
-        }
-        return grew;
-    }
+ private boolean add(long[] given, boolean isStored, Merging merging) {
+  if (holdsInOne(given)) { return false; }
+  listNear(given, merging == Merging.HULL ? Zone.FOREVER << 4 : 1);
+  if (near.count == 0) { append(isStored ? given : Matrices.copyOf(given, rows)); return true; }
+  grown.load(given, rows);
+  boolean several = merging == Merging.COVER && near.count > 1;
+  if (several) {
+   others.load(near);
+   if (others.covers(grown, MOST_CUTS)) { return false; }
+   others.push(given);
+  }
+  boolean grew = merging != Merging.INCLUSION && grow(merging == Merging.HULL, several ? MOST_CUTS : 0);
+  dropWithinGrown();
+  append(isStored && !grew ? given : grown.store());
+  return true;
+ }
 
-    private void dropWithinGrown(int neighbours) {
-        for (int position = 0; position < neighbours; position++) {
-            int index = near[position];
-            if (grown.holds(zones[index])) {
-                System.arraycopy(zones, index + 1, zones, index, --count - index);
-                settled -= index < settled ? 1 : 0;
-            }
-        }
-    }
+ /** Whether one of its zones has every point of a stored zone. */
+ public boolean holdsInOne(long[] stored) {
+  plantIfMany();
+  if (tree != null) { return tree.holdsInOne(stored, near); }
+  near.comparisons += listed.count + 1;
+  return Matrices.isWithinAny(stored, listed.zones, listed.count, rows);
+ }
 
-    /** Whether it has every point of a stored zone. The answer is exact. */
-    public boolean covers(long[] stored) {
-        int neighbours = findNeighbours(stored, false);
-        if (neighbours < 2) {
-            return neighbours < 0;
-        }
-        pushNeighbours(neighbours);
-        return others.covers(offered.load(stored, rows), Subtraction.NO_LIMIT);
-    }
+ private void plantIfMany() {
+  if (tree == null && listed.count > MOST_LISTED) {
+   tree = new ZoneTree(owner(), rows, toArray(), 0, listed.count);
+   listed.load(Arrays.copyOfRange(listed.zones, settled, listed.count), listed.count - settled);
+   settled = 0;
+  }
+ }
 
-    /** Gives disjoint zones that make up the points of a stored zone which it lacks. The receiver may change each, and does not use this union. */
-    public void forEachOutside(long[] stored, Consumer<Zone> receiver) {
-        int neighbours = findNeighbours(stored, false);
-        if (neighbours >= 0) {
-            pushNeighbours(neighbours);
-            others.forEachOutside(offered.load(stored, rows), piece -> {
-                receiver.accept(piece);
-                return true;
-            });
-        }
-    }
+ private void listNear(long[] zone, long gap) {
+  near.count = 0;
+  if (tree == null) { near.addNear(zone, listed.zones, listed.count, rows, gap); } else { tree.listNear(zone, gap, near); }
+ }
 
-    private void reserve(int wanted) {
-        if (wanted > zones.length) {
-            zones = Arrays.copyOf(zones, 2 * wanted);
-            near = Arrays.copyOf(near, zones.length);
-        }
-    }
+ private boolean grow(boolean always, int mostCuts) {
+  hullTest.begin(rows);
+  near.comparisons += (long) near.count * rows;
+  boolean grew = false;
+  for (int index = 0; index < near.count; index++) {
+   long[] neighbour = near.zones[index];
+   if (!grown.holds(neighbour)) {
+    hull.load(grown).hull(neighbour);
+    if (always || hullTest.isFilled(hull, grown.cells, neighbour, mostCuts)) { Zone smaller = grown; grown = hull; hull = smaller; grew = true; }
+   }
+  }
+  return grew;
+ }
 
-    /** Whether one of its zones has every point of a stored zone. */
-    @SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
-    public boolean holdsInOne(long[] stored) {
-        others.comparisons += count + 1;
-        for (int index = count - 1; index >= 0; index--) {
-            long[] zone = zones[index];
-            if (zone == stored || Matrices.isWithin(stored, zone, rows)) {
-                return true;
-            }
-        }
-        return false;
-    }
+ private void dropWithinGrown() {
+  for (int index = 0; index < near.count; index++) {
+   long[] neighbour = near.zones[index];
+   if (grown.holds(neighbour)) {
+    if (tree != null) { tree = tree.without(neighbour, owner()); } else if (listed.remove(neighbour) < settled) { settled--; }
+   }
+  }
+ }
 
-    /** Whether it has some point of a stored zone. The answer is exact. */
-    public boolean meets(long[] stored) {
-        others.comparisons += count + 1;
-        for (int index = 0; index < count; index++) {
-            if (!Matrices.areApart(stored, zones[index], rows, 0)
-                    && offered.load(stored, rows).intersect(zones[index], rows)) {
-                return true;
-            }
-        }
-        return false;
-    }
+ /** Whether it has every point of a stored zone. The answer is exact. */
+ public boolean covers(long[] stored) {
+  if (holdsInOne(stored)) { return true; }
+  listNear(stored, 0);
+  others.load(near);
+  return near.count > 1 && others.covers(offered.load(stored, rows), Subtraction.NO_LIMIT);
+ }
+
+ /** Whether it has some point of a stored zone. The answer is exact. */
+ public boolean meets(long[] stored) {
+  plantIfMany();
+  listNear(stored, 0);
+  for (int index = 0; index < near.count; index++) { if (offered.load(stored, rows).intersect(near.zones[index], rows)) { return true; } }
+  return false;
+ }
+
+ /** Gives zones that make up the points which it has of a stored zone. The receiver may change each, and does not use this union. */
+ public void forEachInside(long[] stored, Consumer<Zone> receiver) {
+  plantIfMany();
+  listNear(stored, 0);
+  for (int index = 0; index < near.count; index++) { if (offered.load(stored, rows).intersect(near.zones[index], rows)) { receiver.accept(offered); } }
+ }
+
+ /** Does the same with disjoint zones for the points that it lacks. */
+ public void forEachOutside(long[] stored, Consumer<Zone> receiver) {
+  plantIfMany();
+  listNear(stored, 0);
+  others.load(near);
+  others.forEachOutside(offered.load(stored, rows), piece -> { receiver.accept(piece); return true; });
+ }
 }

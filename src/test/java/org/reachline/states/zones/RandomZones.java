@@ -43,10 +43,10 @@ final class RandomZones {
         return points;
     }
 
-    static Set<List<Long>> pointsOf(ZoneUnion union, int from) {
+    static Set<List<Long>> pointsOf(long[][] zones, int rows) {
         Set<List<Long>> points = new HashSet<>();
-        for (long[] zone : union.toArray(from)) {
-            points.addAll(pointsOf(new Zone().load(zone, union.rows())));
+        for (long[] zone : zones) {
+            points.addAll(pointsOf(new Zone().load(zone, rows)));
         }
         return points;
     }

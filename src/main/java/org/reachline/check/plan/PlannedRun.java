@@ -1,4 +1,6 @@
 package org.reachline.check.plan;
+import org.reachline.states.symbolic.ClockSetKind;
+import org.reachline.semantics.step.Nets;
 
 import static java.util.Objects.requireNonNull;
 
@@ -235,8 +237,8 @@ final class PlannedRun implements TaskRun {
     }
 
     /** Says that the calling thread composes from now on. */
-    Budget beginComposing() {
-        ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
+    Budget beginComposing(Task task) { ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
+ if (options.method() == CheckOptions.Method.AUTO && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) { budget.showNoStates(); }
         composition = budget;
         return budget;
     }

@@ -236,7 +236,7 @@ final class TaskAnswerer {
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
     private Answer composeFrom(Map<Integer, KeptStates.Known> known, Task task, PlannedRun run) {
-        Budget budget = run.beginComposing();
+        Budget budget = run.beginComposing(task);
         try {
             return compose(task, known, run, budget);
         } catch (RuntimeException | VirtualMachineError failure) {

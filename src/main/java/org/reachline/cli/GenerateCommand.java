@@ -1,4 +1,5 @@
 package org.reachline.cli;
+import org.reachline.tools.generate.Milliseconds;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -48,7 +49,20 @@ final class GenerateCommand {
         private long value;
     }
 
-    /** The kind of line that is wanted. */
+    /** The unit of the times. */
+static final class Unit {
+ enum Choice { TENTHS, MS }
+
+ @Option(names = "--unit", paramLabel = "UNIT", defaultValue = "tenths", description = "tenths (the default) or ms. Sizes are those in tenths of a second.")
+ private Choice choice;
+
+ void apply(Output output, Seed seed) throws IOException { if (choice == Choice.MS) { Milliseconds.rewrite(output.folder, seed.value); } }
+
+ /** Follows an estimate of states. */
+ String ofEstimates() { return choice == Choice.MS ? " in tenths of a second" : ""; }
+}
+
+/** The kind of line that is wanted. */
     static final class Shape {
         @Option(
                 names = "--family",
@@ -93,12 +107,12 @@ final class GenerateCommand {
                             description = "How many states, such as 1e8.")
                     long states,
             @Mixin Shape shape,
-            @Mixin Seed seed,
+            @Mixin Seed seed, @Mixin Unit unit,
             @Mixin Output output)
             throws IOException {
         Family family = shape.family(seed.value);
         Path model = Generator.line(family, states, shape.modes, seed.value, output.folder);
-        note("%s: about %.2g states", family.label(), (double) states);
+        unit.apply(output, seed); note("%s: about %.2g states%s", family.label(), (double) states, unit.ofEstimates());
         print(model);
     }
 
@@ -124,22 +138,21 @@ final class GenerateCommand {
                     long largest,
             @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.")
                     int revisions,
-            @Mixin Seed seed,
+            @Mixin Seed seed, @Mixin Unit unit,
             @Mixin Output output)
             throws IOException {
         NightManifest manifest = Generator.night(plant, largest, !noProperties, revisions, seed.value, output.folder);
-        if (plant == Generator.Plant.MODES) {
+        unit.apply(output, seed); if (plant == Generator.Plant.MODES) {
             note(
-                    "%d revisions of one line, whose largest mode has about %.2g states",
-                    revisions, (double) manifest.largest());
+                    "%d revisions of one line, whose largest mode has about %.2g states%s", revisions, (double) manifest.largest(), unit.ofEstimates());
         } else {
             note(
-                    "%d revisions of %d lines, which have about %.2g states",
+                    "%d revisions of %d lines, which have about %.2g states%s",
                     revisions,
                     manifest.lines().size(),
                     manifest.lines().stream()
                             .mapToDouble(NightManifest.Entry::states)
-                            .sum());
+                            .sum(), unit.ofEstimates());
         }
         manifest.revisions()
                 .forEach(revision ->

@@ -1,4 +1,9 @@
 package org.reachline.tools.generate;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.reachline.model.task.Task;
+import org.reachline.states.symbolic.ClockSetKind;
+import org.reachline.model.Model;
+import org.reachline.semantics.step.Nets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -111,7 +116,21 @@ final class GeneratorTest {
                 .contains(EditKind.LOGIC, EditKind.TYPING_ERROR);
     }
 
-    private Result.Complete yesterday(Generator.Plant plant, long largest, long seed) throws IOException {
+    @ParameterizedTest @EnumSource
+void inMillisecondsEveryValidRevisionStaysValidAndSuitsZones(Generator.Plant plant) throws IOException {
+ NightManifest manifest = Generator.night(plant, LARGEST, true, 12, 1, folder);
+ Milliseconds.rewrite(folder, 1);
+
+ for (NightManifest.Revision revision : manifest.revisions()) {
+  if (revision.edit() != EditKind.TYPING_ERROR) {
+   Model model = ModelReader.read(folder.resolve(revision.folder(), NightManifest.MAIN));
+   assertThat(ClockSetKind.suiting(new Nets(Task.of(model)))).isEqualTo(ClockSetKind.ZONES);
+  }
+ }
+ assertThat(contents(folder.resolve(NightManifest.YESTERDAY)).toString()).contains("unit 1ms").doesNotContain("-> released\n  transition unlatch");
+}
+
+private Result.Complete yesterday(Generator.Plant plant, long largest, long seed) throws IOException {
         Path night = folder.resolve("night");
         Generator.night(plant, largest, true, 1, seed, night);
         Sources yesterday = Sources.collect(night.resolve(NightManifest.YESTERDAY, NightManifest.MAIN));

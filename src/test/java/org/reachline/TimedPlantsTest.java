@@ -16,6 +16,7 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
+import org.reachline.testing.PlainExplorer;
 
 /**
  * Compares exploration with the interpreter on plants that have long bounds, two timed arcs on one transition, and timed
@@ -23,8 +24,6 @@ import org.reachline.testing.Outcomes;
  */
 class TimedPlantsTest {
     private static final int SEEDS = 3;
-    private static final CheckOptions EXPLORE =
-            new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
 
     /** Its bounds lie on both sides of the largest value that fits into a reference to a set. */
     private static final String OVEN = """
@@ -64,10 +63,15 @@ class TimedPlantsTest {
             for (String plant : plants) {
                 Task task = Task.of(Models.parse(plant + "firing " + firing + "\ntiming " + timing + "\n"));
                 CanonicalTask canonical = CanonicalTask.of(task);
-                Outcome outcome =
-                        explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join();
+                Outcome expected = PlainExplorer.explore(task);
+                for (CheckOptions.Method method : List.of(CheckOptions.Method.DIAGRAMS, CheckOptions.Method.ZONES)) {
+                    CheckOptions options = new CheckOptions(false, method, 0, Long.MAX_VALUE, false, 5_000);
+                    Outcome outcome = explorer.start(canonical.bytes(), options, 1)
+                            .outcome()
+                            .join();
 
-                Outcomes.assertRight(task, canonical.restore(outcome));
+                    Outcomes.assertAgree(task, expected, canonical.restore(outcome), method.name());
+                }
             }
         }
     }

@@ -1,5 +1,4 @@
 package org.reachline.cli;
-import org.reachline.tools.generate.Milliseconds;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -12,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.Printable;
 import org.reachline.cli.option.CountConverter;
 import org.reachline.tools.generate.Generator;
+import org.reachline.tools.generate.Milliseconds;
 import org.reachline.tools.generate.UntimedNet;
 import org.reachline.tools.generate.family.Family;
 import org.reachline.tools.generate.family.LineClass;
@@ -50,19 +50,32 @@ final class GenerateCommand {
     }
 
     /** The unit of the times. */
-static final class Unit {
- enum Choice { TENTHS, MS }
+    static final class Unit {
+        enum Choice {
+            TENTHS,
+            MS
+        }
 
- @Option(names = "--unit", paramLabel = "UNIT", defaultValue = "tenths", description = "tenths (the default) or ms. Sizes are those in tenths of a second.")
- private Choice choice;
+        @Option(
+                names = "--unit",
+                paramLabel = "UNIT",
+                defaultValue = "tenths",
+                description = "tenths (the default) or ms. Sizes are those in tenths of a second.")
+        private Choice choice;
 
- void apply(Output output, Seed seed) throws IOException { if (choice == Choice.MS) { Milliseconds.rewrite(output.folder, seed.value); } }
+        void apply(Output output, Seed seed) throws IOException {
+            if (choice == Choice.MS) {
+                Milliseconds.rewrite(output.folder, seed.value);
+            }
+        }
 
- /** Follows an estimate of states. */
- String ofEstimates() { return choice == Choice.MS ? " in tenths of a second" : ""; }
-}
+        /** Follows an estimate of states. */
+        String ofEstimates() {
+            return choice == Choice.MS ? " in tenths of a second" : "";
+        }
+    }
 
-/** The kind of line that is wanted. */
+    /** The kind of line that is wanted. */
     static final class Shape {
         @Option(
                 names = "--family",
@@ -107,12 +120,14 @@ static final class Unit {
                             description = "How many states, such as 1e8.")
                     long states,
             @Mixin Shape shape,
-            @Mixin Seed seed, @Mixin Unit unit,
+            @Mixin Seed seed,
+            @Mixin Unit unit,
             @Mixin Output output)
             throws IOException {
         Family family = shape.family(seed.value);
         Path model = Generator.line(family, states, shape.modes, seed.value, output.folder);
-        unit.apply(output, seed); note("%s: about %.2g states%s", family.label(), (double) states, unit.ofEstimates());
+        unit.apply(output, seed);
+        note("%s: about %.2g states%s", family.label(), (double) states, unit.ofEstimates());
         print(model);
     }
 
@@ -138,13 +153,16 @@ static final class Unit {
                     long largest,
             @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.")
                     int revisions,
-            @Mixin Seed seed, @Mixin Unit unit,
+            @Mixin Seed seed,
+            @Mixin Unit unit,
             @Mixin Output output)
             throws IOException {
         NightManifest manifest = Generator.night(plant, largest, !noProperties, revisions, seed.value, output.folder);
-        unit.apply(output, seed); if (plant == Generator.Plant.MODES) {
+        unit.apply(output, seed);
+        if (plant == Generator.Plant.MODES) {
             note(
-                    "%d revisions of one line, whose largest mode has about %.2g states%s", revisions, (double) manifest.largest(), unit.ofEstimates());
+                    "%d revisions of one line, whose largest mode has about %.2g states%s",
+                    revisions, (double) manifest.largest(), unit.ofEstimates());
         } else {
             note(
                     "%d revisions of %d lines, which have about %.2g states%s",
@@ -152,7 +170,8 @@ static final class Unit {
                     manifest.lines().size(),
                     manifest.lines().stream()
                             .mapToDouble(NightManifest.Entry::states)
-                            .sum(), unit.ofEstimates());
+                            .sum(),
+                    unit.ofEstimates());
         }
         manifest.revisions()
                 .forEach(revision ->

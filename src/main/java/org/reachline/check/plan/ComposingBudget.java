@@ -30,7 +30,8 @@ final class ComposingBudget implements Budget {
     private final TraceAllowance traces;
     private volatile long moments;
     private volatile long countedStates = Long.MAX_VALUE;
-    private volatile long mostShownStates = Long.MAX_VALUE; private volatile boolean allKnown;
+    private volatile long mostShownStates = Long.MAX_VALUE;
+    private volatile boolean allKnown;
     private boolean nextPollHasAll;
     private volatile @Nullable ClaimAtHand judging;
 
@@ -65,10 +66,13 @@ final class ComposingBudget implements Budget {
 
     /** States beyond the limit do not count, since no search would go on to find them. */
     private long states() {
-        return Longs.min(moments, countedStates, options.maxStates(), mostShownStates); }
+        return Longs.min(moments, countedStates, options.maxStates(), mostShownStates);
+    }
 
-/** The search beside it counts zones, whose cost says nothing about states. So states would promise a lead that it does not have. */
-void showNoStates() { mostShownStates = 0; }
+    /** The search beside it counts zones, whose cost says nothing about states. So states would promise a lead that it does not have. */
+    void showNoStates() {
+        mostShownStates = 0;
+    }
 
     @Override
     public void poll(long statesKnown) {

@@ -1,6 +1,4 @@
 package org.reachline.check.plan;
-import org.reachline.states.symbolic.ClockSetKind;
-import org.reachline.semantics.step.Nets;
 
 import static java.util.Objects.requireNonNull;
 
@@ -32,8 +30,10 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.TraceAllowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.step.Nets;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
+import org.reachline.states.symbolic.ClockSetKind;
 
 /**
  * The planner's work on one task by one method, as others see it. It keeps a search on the run's group. Thread-safe, but only the
@@ -237,8 +237,12 @@ final class PlannedRun implements TaskRun {
     }
 
     /** Says that the calling thread composes from now on. */
-    Budget beginComposing(Task task) { ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
- if (options.method() == CheckOptions.Method.AUTO && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) { budget.showNoStates(); }
+    Budget beginComposing(Task task) {
+        ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
+        if (options.method() == CheckOptions.Method.AUTO
+                && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {
+            budget.showNoStates();
+        }
         composition = budget;
         return budget;
     }

@@ -118,7 +118,7 @@ final class TaskAnswerer {
                 planners);
         Answer answer = switch (options.method()) {
             case COMPOSE -> composeFrom(Map.of(), task, run);
-            case EXPLORE, WORDS, ZONES -> run.explore();
+            case EXPLORE, WORDS, ZONES, DIAGRAMS -> run.explore();
             case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();

@@ -16,9 +16,9 @@ public final class CheckFlags {
 
     @Option(
             names = "--method",
-            paramLabel = "auto|compose|explore|words|zones",
+            paramLabel = "auto|compose|explore|words|zones|diagrams",
             description =
-                    "Override the planner. compose never falls back. words and zones explore with those from the start.")
+                    "Override the planner. compose never falls back. words, zones and diagrams explore with those from the start.")
     private @Nullable String method;
 
     @Option(

@@ -115,8 +115,13 @@ public final class ClockSetSpace implements StateSpace {
         return switch (options.method()) {
             case WORDS -> present.turned();
             case ZONES -> present.withZones();
+            case DIAGRAMS -> encoding;
             // An export numbers the states, which only diagrams can.
-default -> ClockSetKind.suiting(nets) == ClockSetKind.ZONES && !(options.keepGraph() && options.method() == CheckOptions.Method.EXPLORE) ? present.withZones() : encoding;
+            default ->
+                ClockSetKind.suiting(nets) == ClockSetKind.ZONES
+                                && !(options.keepGraph() && options.method() == CheckOptions.Method.EXPLORE)
+                        ? present.withZones()
+                        : encoding;
         };
     }
 

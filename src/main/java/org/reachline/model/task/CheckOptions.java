@@ -170,7 +170,9 @@ public record CheckOptions(
 
         /** Explores a timed task as words from the start, where {@link #EXPLORE} turns to those only if they gain. */
         WORDS,
-        /** Explores a timed task as unions of zones, where {@link #EXPLORE} takes those only if its windows are wide. */
-        ZONES
+        /** Explores a timed task as unions of zones, where {@link #EXPLORE} takes those only if its timers are long. */
+        ZONES,
+        /** Explores as {@link #EXPLORE} does, but never with zones. */
+        DIAGRAMS
     }
 }

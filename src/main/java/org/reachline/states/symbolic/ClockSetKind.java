@@ -1,10 +1,10 @@
 package org.reachline.states.symbolic;
-import java.util.List;
-import org.reachline.model.Switch;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
@@ -21,23 +21,50 @@ public enum ClockSetKind {
      */
     HULLS;
 
-// Lines in tenths of a second stay below both, and lines in milliseconds pass one. The figures are in journal/zones.md.
- private static final long LONG_MEDIAN_TIMER = 200;
- private static final long WIDE_WINDOW = 500;
+    // Lines in tenths of a second stay below these, and lines in milliseconds pass one. The figures are in
+    // journal/zones.md.
+    private static final long LONG_MEDIAN_TIMER = 200;
+    private static final long WIDE_MEDIAN_WINDOW = 50;
+    private static final long WIDE_WINDOW = 500;
 
- /** Returns the exact kind that is likely to be faster for a task. Where no move can choose its moment, states are single points, which suit diagrams. */
- public static ClockSetKind suiting(Nets nets) {
-  List<IndexedNet> all = IntStream.range(0, nets.size()).mapToObj(nets::get).toList();
-  long[] timers = all.stream().flatMapToLong(net -> IntStream.range(0, net.placeCount()).mapToLong(net::stop)).filter(stop -> stop > 0).sorted().toArray();
-  long widest = all.stream().flatMapToLong(ClockSetKind::windowsOf).max().orElse(0);
-  boolean hasChoice = widest > 0 || all.stream().anyMatch(net -> IntStream.of(net.spontaneous()).anyMatch(net::anytime))
-    || nets.task().model().switches().stream().anyMatch(change -> !change.urgent() && change.kept().stream().anyMatch(Switch.KeptPlace::keepsClock));
-  return widest >= WIDE_WINDOW || (hasChoice && timers.length > 0 && timers[timers.length / 2] >= LONG_MEDIAN_TIMER) ? ZONES : DIAGRAMS;
- }
+    /** Returns the exact kind that is likely to be faster for a task. Where no move can choose its moment, states are single points, which suit diagrams. */
+    public static ClockSetKind suiting(Nets nets) {
+        List<IndexedNet> all =
+                IntStream.range(0, nets.size()).mapToObj(nets::get).toList();
+        long[] timers = all.stream()
+                .flatMapToLong(net -> IntStream.range(0, net.placeCount()).mapToLong(net::stop))
+                .filter(stop -> stop > 0)
+                .sorted()
+                .toArray();
+        long[] windows = all.stream()
+                .flatMapToLong(ClockSetKind::windowsOf)
+                .filter(width -> width > 0)
+                .sorted()
+                .toArray();
+        long widest = windows.length == 0 ? 0 : windows[windows.length - 1];
+        boolean hasChoice = widest > 0
+                || all.stream().anyMatch(net -> IntStream.of(net.spontaneous()).anyMatch(net::anytime))
+                || nets.task().model().switches().stream()
+                        .anyMatch(change ->
+                                !change.urgent() && change.kept().stream().anyMatch(Switch.KeptPlace::keepsClock));
+        return widest >= WIDE_WINDOW
+                        || medianOf(windows) >= WIDE_MEDIAN_WINDOW
+                        || (hasChoice && medianOf(timers) >= LONG_MEDIAN_TIMER)
+                ? ZONES
+                : DIAGRAMS;
+    }
 
- /** Returns the width of each window in which a spontaneous transition may choose its moment. */
- private static LongStream windowsOf(IndexedNet net) {
-  return IntStream.of(net.spontaneous()).filter(transition -> net.lingers(transition) || net.anytime(transition))
-    .mapToObj(net::timedTakes).flatMap(Arrays::stream).filter(Take::hasDeadline).mapToLong(take -> take.latest() - take.earliest());
- }
+    private static long medianOf(long[] sorted) {
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
+    }
+
+    /** Returns the width of each window in which a spontaneous transition may choose its moment. */
+    private static LongStream windowsOf(IndexedNet net) {
+        return IntStream.of(net.spontaneous())
+                .filter(transition -> net.lingers(transition) || net.anytime(transition))
+                .mapToObj(net::timedTakes)
+                .flatMap(Arrays::stream)
+                .filter(Take::hasDeadline)
+                .mapToLong(take -> take.latest() - take.earliest());
+    }
 }

@@ -28,11 +28,12 @@ public final class ZoneProbe {
      */
     public long addToHull(int known, int offered) {
         int fitted = known == EMPTY ? offered : kind.fit(offered, known);
-        long added =
-                store.add(known == EMPTY ? EMPTY : hull(kind.fit(known, fitted)), hull(fitted), Merging.HULL, true);
-        return ClockSets.newOf(added) == EMPTY && store.weight(known) == 1
-                ? ClockSets.pair(store.intern(known), EMPTY)
-                : ClockSets.pair(ClockSets.unionOf(added), ClockSets.unionOf(added));
+        int before = known == EMPTY ? EMPTY : kind.fit(known, fitted);
+        if (store.weight(known) == 1 && store.difference(fitted, before) == EMPTY) {
+            return ClockSets.pair(store.intern(known), EMPTY);
+        }
+        int hull = store.intern(hull(store.union(before, fitted)));
+        return ClockSets.pair(hull, hull);
     }
 
     private int hull(int set) {

@@ -132,9 +132,15 @@ final class ZoneSources implements SourceFinder {
         for (int index = 0; all && index < states.zones.length; index++) {
             all = found.covers(states.zones[index]);
         }
-        
+
         store.addWork(found.comparisons() + targetBounds.work - before + 2L * states.zones.length * rows);
-        int selected = all ? set : store.make(states.label, timed, found); if (timed == WaitEffect.ADDS && selected != EMPTY && -ZoneKind.rangeOf(store.get(selected), rows).low() > LONGEST_TIME) { store.noteCutTime(); } return selected;
+        int selected = all ? set : store.make(states.label, timed, found);
+        if (timed == WaitEffect.ADDS
+                && selected != EMPTY
+                && -ZoneKind.rangeOf(store.get(selected), rows).low() > LONGEST_TIME) {
+            store.noteCutTime();
+        }
+        return selected;
     }
 
     private void begin(int rows, boolean timed) {

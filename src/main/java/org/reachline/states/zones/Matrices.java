@@ -83,9 +83,14 @@ public final class Matrices {
         return true;
     }
 
-/** Whether a zone lies in one of the first few of some others. The last are tried first. */
-@SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
-static boolean isWithinAny(long[] inner, long[][] outers, int count, int rows) {
- for (int index = count - 1; index >= 0; index--) { if (outers[index] == inner || isWithin(inner, outers[index], rows)) { return true; } }
- return false; }
+    /** Whether a zone lies in one of the first few of some others. The last are tried first. */
+    @SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
+    static boolean isWithinAny(long[] inner, long[][] outers, int count, int rows) {
+        for (int index = count - 1; index >= 0; index--) {
+            if (outers[index] == inner || isWithin(inner, outers[index], rows)) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

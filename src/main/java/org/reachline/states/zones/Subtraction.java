@@ -22,7 +22,12 @@ final class Subtraction {
     private long cutsLeft;
 
     /** Takes these as the others. */
-void load(ZoneList others) { top = 0; for (int index = 0; index < others.count; index++) { push(others.zones[index]); } }
+    void load(ZoneList others) {
+        top = 0;
+        for (int index = 0; index < others.count; index++) {
+            push(others.zones[index]);
+        }
+    }
 
     void push(long[] other) {
         if (top == stack.length) {

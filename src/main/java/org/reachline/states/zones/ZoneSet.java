@@ -28,9 +28,9 @@ public final class ZoneSet {
     BigInteger size;
 
     /** Has the same zones, if they are many and any thread has searched them. */
-volatile @Nullable ZoneTree tree;
+    volatile @Nullable ZoneTree tree;
 
-ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
+    ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
         this.label = label;
         this.rows = rows;
         this.timed = timed;
@@ -44,7 +44,11 @@ ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
 
     /** Sets with the same zones have the same hash, in whatever order. */
     int hash() {
-        ZoneTree all = tree; if (all != null) { return HashCommon.mix(label + all.hashSum); } int hash = label;
+        ZoneTree all = tree;
+        if (all != null) {
+            return HashCommon.mix(label + all.hashSum);
+        }
+        int hash = label;
         for (long[] zone : zones) {
             hash += Matrices.hashOf(zone);
         }
@@ -66,7 +70,12 @@ ZoneSet(int label, int rows, @Nullable WaitEffect timed, long[][] zones) {
     /** Gives its zones a mark, and returns the bytes that it takes beside other sets which have been given that. */
     long mark(int mark) {
         long bytes = 64 + (long) Integer.BYTES * zones.length;
-        ZoneTree all = tree; if (all != null) { return bytes + all.mark(mark); } for (long[] zone : zones) { bytes += Matrices.mark(zone, mark);
+        ZoneTree all = tree;
+        if (all != null) {
+            return bytes + all.mark(mark);
+        }
+        for (long[] zone : zones) {
+            bytes += Matrices.mark(zone, mark);
         }
         return bytes;
     }

@@ -24,8 +24,6 @@ public final class ZoneStore implements ClockSets {
     /** What making a set costs beside its zones. */
     private static final int WORK_PER_SET = 8;
 
-    
-
     public final ZoneCounts counts;
 
     private final InternedZones interned;
@@ -66,10 +64,17 @@ public final class ZoneStore implements ClockSets {
     }
 
     /** Returns the set that has the zones of a union, which may be none. See {@link ZoneSet#timed}. */
-    public int make(int label, @Nullable WaitEffect timed, ZoneUnion zones) { if (zones.count() == 0) { return EMPTY; } ZoneSet set = new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray())); set.tree = zones.shareTree(); return make(set); }
+    public int make(int label, @Nullable WaitEffect timed, ZoneUnion zones) {
+        if (zones.count() == 0) {
+            return EMPTY;
+        }
+        ZoneSet set = new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray()));
+        set.tree = zones.shareTree();
+        return make(set);
+    }
 
     /** Large sets do not recur in another order, so they stay as they are. */
-private static long[][] sorted(long[][] stored) {
+    private static long[][] sorted(long[][] stored) {
         for (int next = 1; next < stored.length && stored.length <= ZoneUnion.MOST_LISTED; next++) {
             long[] moving = stored[next];
             int at = next;
@@ -151,8 +156,7 @@ private static long[][] sorted(long[][] stored) {
         }
     }
 
-    /** Does as {@link #addNew}, with some way of merging. */
-    public long add(int known, int offered, Merging merging, boolean freshWanted) {
+    private long add(int known, int offered, Merging merging, boolean freshWanted) {
         if (known == EMPTY || offered == EMPTY || known == offered) {
             int union = intern(known | offered);
             return ClockSets.pair(union, known == EMPTY ? union : EMPTY);
@@ -162,7 +166,12 @@ private static long[][] sorted(long[][] stored) {
             return ClockSets.pair(intern(known), EMPTY);
         }
         int union = intern(make(before.label, before.timed, result));
-        long[][] fresh = freshWanted ? result.unsettled() : get(union).zones; return ClockSets.pair(union, fresh.length == result.count() ? union : make(new ZoneSet(before.label, before.rows, before.timed, sorted(fresh))));
+        long[][] fresh = freshWanted ? result.unsettled() : get(union).zones;
+        return ClockSets.pair(
+                union,
+                fresh.length == result.count()
+                        ? union
+                        : make(new ZoneSet(before.label, before.rows, before.timed, sorted(fresh))));
     }
 
     /** Returns a set's zones that lie in no single zone of another. */
@@ -189,10 +198,22 @@ private static long[][] sorted(long[][] stored) {
         result.clear(own.rows);
         boolean changed = false;
         for (long[] part : own.zones) {
-            if (own.timed != null) { changed = true; work += (long) filter.zones.length * own.rows;
- for (long[] allowed : filter.zones) { if (zone.load(part, own.rows).intersect(allowed, filter.rows)) { result.add(zone, Merging.COVER); } }
-} else if (operand.covers(part)) { result.append(part); } else { changed = true; operand.forEachInside(part, piece -> result.add(piece, Merging.COVER)); } }
-return changed ? make(own.label, own.timed, result) : set;
+            if (own.timed != null) {
+                changed = true;
+                work += (long) filter.zones.length * own.rows;
+                for (long[] allowed : filter.zones) {
+                    if (zone.load(part, own.rows).intersect(allowed, filter.rows)) {
+                        result.add(zone, Merging.COVER);
+                    }
+                }
+            } else if (operand.covers(part)) {
+                result.append(part);
+            } else {
+                changed = true;
+                operand.forEachInside(part, piece -> result.add(piece, Merging.COVER));
+            }
+        }
+        return changed ? make(own.label, own.timed, result) : set;
     }
 
     @Override

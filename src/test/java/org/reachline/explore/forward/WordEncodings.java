@@ -14,6 +14,11 @@ public final class WordEncodings {
         return SetEncoding.of(SetEncoding.of(first()).turned()).turned();
     }
 
+    /** For the tests that take zones in the place of words. */
+    public static byte[] zones() {
+        return SetEncoding.of(new byte[0]).withZones();
+    }
+
     public static int turnsOf(byte[] encoding) {
         return SetEncoding.of(encoding).turns();
     }

@@ -303,15 +303,41 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void everyAnswerOfZonesIsRightWhateverFails() {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        int seeds = SEEDS / 4;
+
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                        .parallel()
+                        .mapToObj(seed -> failureOf(
+                                seed, () -> simulateFrom(WordEncodings.zones(), seed, 3 + seed / 5 % 5), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(List.of(
+                        Coverage.Feature.RESUMED,
+                        Coverage.Feature.GREW,
+                        Coverage.Feature.SHRANK,
+                        Coverage.Feature.SPILLED,
+                        Coverage.Feature.SOUGHT_TIME_LOCKS))
+                .allMatch(feature -> reached.count(feature) >= seeds / 100, reached.toString());
+    }
+
     private static SearchSimulation simulateWords(long seed, long halves) {
+        return simulateFrom(
+                List.of(new byte[0], WordEncodings.first(), WordEncodings.last())
+                        .get((int) (seed % 3)),
+                seed,
+                halves);
+    }
+
+    private static SearchSimulation simulateFrom(byte[] encoding, long seed, long halves) {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
         long bytesPerState = seed % 5 == 4 ? bytesPerState(task, halves) : 0;
         SearchSimulation simulation = new SearchSimulation(
                 seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7), false, seed % 7 < 3);
         if (simulation.space.real() instanceof ClockSetSpace) {
-            simulation.space = simulation.space.beginningWith(
-                    List.of(new byte[0], WordEncodings.first(), WordEncodings.last())
-                            .get((int) (seed % 3)));
+            simulation.space = simulation.space.beginningWith(encoding);
         }
         simulation.run();
         return simulation;

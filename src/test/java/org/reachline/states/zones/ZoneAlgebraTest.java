@@ -1,12 +1,9 @@
 package org.reachline.states.zones;
-import org.reachline.states.clocks.ClockSets;
-import static org.reachline.states.clocks.Sets.EMPTY;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.platform.memory.MemoryPool;
-import com.google.common.collect.Sets;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.BigIntegerMath;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,6 +12,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.clocks.ClockSets;
 
 /** Holds the operations on zones to the same on plain sets of points. */
 class ZoneAlgebraTest {
@@ -41,44 +41,60 @@ class ZoneAlgebraTest {
                         List.of(ZoneUnion.Merging.INCLUSION, ZoneUnion.Merging.PAIRS, ZoneUnion.Merging.COVER)
                                 .get(round % 3));
                 expected.addAll(fresh);
-                assertThat(RandomZones.pointsOf(union.toArray(), rows).equals(expected)).isTrue();
+                assertThat(RandomZones.pointsOf(union.toArray(), rows).equals(expected))
+                        .isTrue();
                 assertThat(RandomZones.pointsOf(union.unsettled(), rows).containsAll(fresh))
                         .isTrue();
             }
         }
     }
 
-    @Test void versionsOfALargeUnionShareATreeAndKeepTheirOwnPoints() {
- ZoneStore store = new ZoneStore(ZoneUnion.Merging.COVER, new MemoryAccount(new MemoryPool(1 << 28)));
- List<Integer> versions = new ArrayList<>(List.of(EMPTY));
- List<Set<List<Long>>> expected = new ArrayList<>(List.of(Set.of()));
- for (int round = 0; round < 300; round++) {
-  ZoneUnion offered = new ZoneUnion().clear(3);
-  for (int index = 0; index < 8; index++) {
-   Zone zone = new Zone().clear(3);
-   for (int row = 1; row < 3; row++) { int low = random.nextInt(10 + round / 3); zone.assign(row, low, low + random.nextInt(4)); }
-   zone.constrain(1, 2, zone.at(1, 2) - random.nextInt(3));
-   offered.append(zone.store());
-  }
-  int earlier = Math.max(0, versions.size() - 1 - random.nextInt(8) / 6);
-  long added = store.addNew(versions.get(earlier), store.make(0, null, offered));
-  Set<List<Long>> points = RandomZones.pointsOf(offered.toArray(), 3);
-  points.removeAll(expected.get(earlier));
-  assertThat(points.isEmpty() || RandomZones.pointsOf(store.get(ClockSets.newOf(added)).zones, 3).containsAll(points)).isTrue();
-  points.addAll(expected.get(earlier));
-  versions.add(ClockSets.unionOf(added));
-  expected.add(points);
- }
- assertThat(store.weight(versions.getLast())).isGreaterThan(5 * ZoneUnion.MOST_LISTED);
- for (int index = 1; index < versions.size(); index += 7) {
-  assertThat(RandomZones.pointsOf(store.get(versions.get(index)).zones, 3).equals(expected.get(index))).isTrue();
-  assertThat(store.size(versions.get(index))).isEqualTo(expected.get(index).size());
-  assertThat(store.size(store.difference(versions.getLast(), versions.get(index)))).isEqualTo(Sets.difference(expected.getLast(), expected.get(index)).size());
-  assertThat(store.size(store.intersection(versions.getLast(), versions.get(index)))).isEqualTo(Sets.intersection(expected.getLast(), expected.get(index)).size());
- }
-}
+    @Test
+    void versionsOfALargeUnionShareATreeAndKeepTheirOwnPoints() {
+        ZoneStore store = new ZoneStore(ZoneUnion.Merging.COVER, new MemoryAccount(new MemoryPool(1 << 28)));
+        List<Integer> versions = new ArrayList<>(List.of(EMPTY));
+        List<Set<List<Long>>> expected = new ArrayList<>(List.of(Set.of()));
+        for (int round = 0; round < 300; round++) {
+            ZoneUnion offered = new ZoneUnion().clear(3);
+            for (int index = 0; index < 8; index++) {
+                Zone zone = new Zone().clear(3);
+                for (int row = 1; row < 3; row++) {
+                    int low = random.nextInt(10 + round / 3);
+                    zone.assign(row, low, low + random.nextInt(4));
+                }
+                zone.constrain(1, 2, zone.at(1, 2) - random.nextInt(3));
+                offered.append(zone.store());
+            }
+            int earlier = Math.max(0, versions.size() - 1 - random.nextInt(8) / 6);
+            long added = store.addNew(versions.get(earlier), store.make(0, null, offered));
+            Set<List<Long>> points = RandomZones.pointsOf(offered.toArray(), 3);
+            points.removeAll(expected.get(earlier));
+            assertThat(points.isEmpty()
+                            || RandomZones.pointsOf(store.get(ClockSets.newOf(added)).zones, 3)
+                                    .containsAll(points))
+                    .isTrue();
+            points.addAll(expected.get(earlier));
+            versions.add(ClockSets.unionOf(added));
+            expected.add(points);
+        }
+        assertThat(store.weight(versions.getLast())).isGreaterThan(5 * ZoneUnion.MOST_LISTED);
+        for (int index = 1; index < versions.size(); index += 7) {
+            assertThat(RandomZones.pointsOf(store.get(versions.get(index)).zones, 3)
+                            .equals(expected.get(index)))
+                    .isTrue();
+            assertThat(store.size(versions.get(index)))
+                    .isEqualTo(expected.get(index).size());
+            assertThat(store.size(store.difference(versions.getLast(), versions.get(index))))
+                    .isEqualTo(Sets.difference(expected.getLast(), expected.get(index))
+                            .size());
+            assertThat(store.size(store.intersection(versions.getLast(), versions.get(index))))
+                    .isEqualTo(Sets.intersection(expected.getLast(), expected.get(index))
+                            .size());
+        }
+    }
 
-@Test void aHullIsOneZoneThatHoldsAll() {
+    @Test
+    void aHullIsOneZoneThatHoldsAll() {
         ZoneUnion union = new ZoneUnion().clear(3);
         for (long value : new long[] {1, 9, 5}) {
             Zone point = new Zone().clear(3);

@@ -1,9 +1,4 @@
 package org.reachline.tools.generate;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.reachline.model.task.Task;
-import org.reachline.states.symbolic.ClockSetKind;
-import org.reachline.model.Model;
-import org.reachline.semantics.step.Nets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,16 +19,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Task;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.step.Nets;
+import org.reachline.states.symbolic.ClockSetKind;
 import org.reachline.testing.WholeGraph;
 import org.reachline.tools.generate.family.LineClass;
 import org.reachline.tools.generate.night.EditKind;
@@ -116,21 +116,24 @@ final class GeneratorTest {
                 .contains(EditKind.LOGIC, EditKind.TYPING_ERROR);
     }
 
-    @ParameterizedTest @EnumSource
-void inMillisecondsEveryValidRevisionStaysValidAndSuitsZones(Generator.Plant plant) throws IOException {
- NightManifest manifest = Generator.night(plant, LARGEST, true, 12, 1, folder);
- Milliseconds.rewrite(folder, 1);
+    @ParameterizedTest
+    @EnumSource
+    void inMillisecondsEveryValidRevisionStaysValidAndSuitsZones(Generator.Plant plant) throws IOException {
+        NightManifest manifest = Generator.night(plant, LARGEST, true, 12, 1, folder);
+        Milliseconds.rewrite(folder, 1);
 
- for (NightManifest.Revision revision : manifest.revisions()) {
-  if (revision.edit() != EditKind.TYPING_ERROR) {
-   Model model = ModelReader.read(folder.resolve(revision.folder(), NightManifest.MAIN));
-   assertThat(ClockSetKind.suiting(new Nets(Task.of(model)))).isEqualTo(ClockSetKind.ZONES);
-  }
- }
- assertThat(contents(folder.resolve(NightManifest.YESTERDAY)).toString()).contains("unit 1ms").doesNotContain("-> released\n  transition unlatch");
-}
+        for (NightManifest.Revision revision : manifest.revisions()) {
+            if (revision.edit() != EditKind.TYPING_ERROR) {
+                Model model = ModelReader.read(folder.resolve(revision.folder(), NightManifest.MAIN));
+                assertThat(ClockSetKind.suiting(new Nets(Task.of(model)))).isEqualTo(ClockSetKind.ZONES);
+            }
+        }
+        assertThat(contents(folder.resolve(NightManifest.YESTERDAY)).toString())
+                .contains("unit 1ms")
+                .doesNotContain("-> released\n  transition unlatch");
+    }
 
-private Result.Complete yesterday(Generator.Plant plant, long largest, long seed) throws IOException {
+    private Result.Complete yesterday(Generator.Plant plant, long largest, long seed) throws IOException {
         Path night = folder.resolve("night");
         Generator.night(plant, largest, true, 1, seed, night);
         Sources yesterday = Sources.collect(night.resolve(NightManifest.YESTERDAY, NightManifest.MAIN));

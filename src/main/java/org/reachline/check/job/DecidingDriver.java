@@ -32,6 +32,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.OptionalWork;
+import org.reachline.states.symbolic.ExactLoop;
 
 /**
  * Takes one model to its result by the deciders and by a count, which a {@link JobDriver} takes. Its steps run one at a time on an
@@ -324,8 +325,18 @@ final class DecidingDriver implements Job {
             String limit = counted instanceof Result.Unanswered failed ? failed.error() : null;
             BooleanSupplier late = outOfTime ? Interruption.after(GRACE) : () -> false;
             finish(Interruption.call(
-                    late, () -> decided().result(whyOpen(limit), options.verdictsOnly() ? null : limit)));
+                    late,
+                    () -> decided()
+                            .result(
+                                    whyOpen(limit),
+                                    options.verdictsOnly() || limit == null ? null : withAdvice(limit))));
         }
+    }
+
+    private String withAdvice(String limit) {
+        return ExactLoop.adviceFor(board.get().questions().parsed().model())
+                .map(advice -> limit + "; " + advice)
+                .orElse(limit);
     }
 
     private String whyOpen(@Nullable String limit) {

@@ -27,8 +27,21 @@ public enum ClockSetKind {
     private static final long WIDE_MEDIAN_WINDOW = 50;
     private static final long WIDE_WINDOW = 500;
 
-    /** Returns the exact kind that is likely to be faster for a task. Where no move can choose its moment, states are single points, which suit diagrams. */
+    /** A shorter {@link ExactLoop} cuts the zones into so many that diagrams are faster. */
+    private static final long LEAST_EXACT_PERIOD = 25;
+
+    /** Returns the exact kind that is likely to be faster for a task. */
     public static ClockSetKind suiting(Nets nets) {
+        return hasLongTimers(nets)
+                        && ExactLoop.shortestOf(nets)
+                                .filter(loop -> loop.period() < LEAST_EXACT_PERIOD)
+                                .isEmpty()
+                ? ZONES
+                : DIAGRAMS;
+    }
+
+    /** Whether clocks spread over many values. Where no move can choose its moment they do not, since all states are single points. */
+    static boolean hasLongTimers(Nets nets) {
         List<IndexedNet> all =
                 IntStream.range(0, nets.size()).mapToObj(nets::get).toList();
         long[] timers = all.stream()
@@ -48,10 +61,8 @@ public enum ClockSetKind {
                         .anyMatch(change ->
                                 !change.urgent() && change.kept().stream().anyMatch(Switch.KeptPlace::keepsClock));
         return widest >= WIDE_WINDOW
-                        || medianOf(windows) >= WIDE_MEDIAN_WINDOW
-                        || (hasChoice && medianOf(timers) >= LONG_MEDIAN_TIMER)
-                ? ZONES
-                : DIAGRAMS;
+                || medianOf(windows) >= WIDE_MEDIAN_WINDOW
+                || (hasChoice && medianOf(timers) >= LONG_MEDIAN_TIMER);
     }
 
     private static long medianOf(long[] sorted) {

@@ -21,6 +21,9 @@ public final class MovePreimages {
     /** Stands for all the states of a move's target. */
     public static final int EVERYTHING = UNIT;
 
+    /** Stands in the memo for a question about times. */
+    private static final int NO_SHAPE = 0;
+
     private final LabelledSets labelled;
     private final ClockSets sets;
     private final SourceFinder finder;
@@ -158,7 +161,15 @@ public final class MovePreimages {
 
     /** Returns the states of a timed set that have at least some time, without their times. */
     public int lasting(int set, long time) {
-        return set == EMPTY ? EMPTY : finder.lasting(set, time);
+        if (set == EMPTY || !ClockSets.isInterned(set)) {
+            return set == EMPTY ? EMPTY : finder.lasting(set, time);
+        }
+        int states = memo.get(set, (int) time, NO_SHAPE, (int) (time >>> Integer.SIZE));
+        if (states == PreimageMemo.UNKNOWN) {
+            states = sets.intern(finder.lasting(set, time));
+            memo.put(set, (int) time, NO_SHAPE, (int) (time >>> Integer.SIZE), states);
+        }
+        return states;
     }
 
     /** Returns the longest time in a timed set, or 0 if it is empty. */

@@ -33,6 +33,11 @@ public final class ZoneStore implements ClockSets {
     private final ZoneUnion result = new ZoneUnion();
     private final ZoneUnion operand = new ZoneUnion();
     private final Zone zone = new Zone();
+    private final Zone projected = new Zone();
+
+    /** Each row at its own index. */
+    private int[] firstRows = {};
+
     private long youngCells;
     private long work;
     private boolean hasCutTimes;
@@ -256,13 +261,14 @@ public final class ZoneStore implements ClockSets {
     public int lasting(int set, long time) {
         ZoneSet own = get(set);
         int last = own.rows - 1;
-        int[] clocks = IntStream.range(0, last).toArray();
-        Zone projected = new Zone();
+        if (firstRows.length < last) {
+            firstRows = IntStream.range(0, last).toArray();
+        }
         result.clear(last);
         for (long[] part : own.zones) {
             zone.load(part, own.rows);
             if (own.timed == WaitEffect.ADDS ? zone.atMost(last, -time) : zone.atLeast(last, time)) {
-                result.add(projected.project(zone, clocks, last), Merging.COVER);
+                result.add(projected.project(zone, firstRows, last), Merging.COVER);
             }
         }
         return make(own.label, null, result);

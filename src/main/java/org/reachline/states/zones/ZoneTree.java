@@ -166,7 +166,7 @@ final class ZoneTree {
 
     /** Whether this very array is one of its zones. */
     boolean has(long[] zone) {
-        return low == null || high == null ? indexOf(zone) >= 0 : (isHigh(zone) ? high : low).has(zone);
+        return (low == null || high == null) ? indexOf(zone) >= 0 : (isHigh(zone) ? high : low).has(zone);
     }
 
     @SuppressWarnings("ReferenceEquality") // A tree holds each array once.

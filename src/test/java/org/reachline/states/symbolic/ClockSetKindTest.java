@@ -1,0 +1,50 @@
+package org.reachline.states.symbolic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.Model;
+import org.reachline.model.task.Task;
+import org.reachline.semantics.step.Nets;
+import org.reachline.testing.Models;
+
+class ClockSetKindTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+     12, 15     | transition idle : lit -> lit when dark                            | DIAGRAMS
+     1200, 1500 | transition idle : lit -> lit when dark                            | ZONES
+     1200, 1203 | transition dim : lit[900, inf] -> dark                            | ZONES
+     1200, 1200 | transition dim : lit[900, inf] -> dark                            | DIAGRAMS
+     1200, 1200 | anytime transition dim : lit -> dark                              | ZONES
+     1200, 1500 | transition scan : lit[10, 10] -> lit                              | DIAGRAMS
+     1200, 1500 | transition a : lit[9, inf] -> dark  transition b : dark -> lit    | DIAGRAMS
+     1200, 1500 | transition scan : lit[10, 11] -> lit                              | ZONES
+     1200, 1500 | transition scan : lit[500, 500] -> lit                            | ZONES
+     """)
+    void zonesSuitLongTimersThatSpreadUnlessAShortLoopCutsThem(String stroke, String lamp, ClockSetKind kind) {
+        assertThat(ClockSetKind.suiting(new Nets(Task.of(line(stroke, lamp))))).isEqualTo(kind);
+    }
+
+    @Test
+    void onlyAnExactLoopBesideLongTimersIsBlamed() {
+        String blinking = "transition a : lit[100, inf] -> dark  transition b : dark[8, 8] -> lit";
+
+        assertThat(ExactLoop.adviceFor(line("1200, 1500", blinking)))
+                .get()
+                .asString()
+                .startsWith("cell.lit repeats after exactly 108,");
+        assertThat(ExactLoop.adviceFor(line("12, 15", blinking))).isEmpty();
+        assertThat(ExactLoop.adviceFor(line("1200, 1500", blinking.replace("8, 8", "8, 9"))))
+                .isEmpty();
+    }
+
+    private static Model line(String stroke, String lamp) {
+        return Models.parse("""
+      module Cell { place moving = 1, out, lit = 1, dark
+        transition arrive : moving[%s] -> out
+        %s }
+      configuration Line { instance cell : Cell }""".formatted(stroke, lamp));
+    }
+}

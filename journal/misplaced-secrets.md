@@ -17,3 +17,9 @@ What no rule can do: a short secret that was chosen by hand looks like any typin
 The first draft read every `.json` argument as a connection file, and so found that a file holding `null` was read as no object at all. That is now an error.
 
 `MisplacedCredentialsTest` now runs its earlier cases on a secret without the prefix, which is the harder form. Its known issue has become a plain test.
+
+## A second look
+
+Another tester, a model, tried this on real processes. A secret of the old form was still printed as an output's name, as the name in `--set`, and after `--accept`. A command that has the connection file now refuses any argument that holds its secret, from 12 characters on, unless a file of that name exists. A shorter secret could be a word that the user means. Without the file nothing tells such a secret from a name, nor a missing folder from a secret, so both are limits in `docs/promises.md`.
+
+`MisplacedCredentialsTest` is stricter than before: it keeps every case, on the harder form, and looks for a part of the secret in place of the whole.

@@ -19,3 +19,7 @@ Two cases of `LauncherTest` posed as a machine of two cores with `OMP_NUM_THREAD
 
 The fixed JVM flags now lie in `scripts/jvm`, each beside its reason, and the launcher only chooses among the files. For six commands, on one core and on four, the JVM printed the same 566 or 567 flags and properties before and after.
 The withdrawal of an earlier JUnit report has moved to `scripts/withdraw-reports`, and not into Java: it is promised even if no JVM starts.
+
+## A second look
+
+Another tester, a model, tried ten odd durations, and the launcher and its JUnit report on a cluster of one node, and found nothing. The two changed cases of `LauncherTest` are as strict as before: only the way of posing as two cores differs.

@@ -28,3 +28,5 @@ I thought that the page only lacked a sentence for status 401. In Chromium that 
 ## A test whose expectation changed
 
 `WebPageTest.aQueryIsNotCountedAsOk` wanted the mark `?` in an answered query's row, which was one of the complaints. It now wants no mark and nothing green, and the formula with its answer.
+
+Another tester, a model, judged that test stricter than before: it keeps the tiles' counts, and also rules out anything green. On a real node, nine jobs that fail in seven different ways gave a night with none counted as ok.

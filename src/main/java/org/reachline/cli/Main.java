@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.exit.MisplacedSecrets;
 import org.reachline.cli.option.DurationConverter;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.cli.output.EarlierReports;
@@ -75,7 +76,8 @@ public final class Main {
         try {
             CommandLine parser = parser(arguments);
             // Any argument may be quoted in a message or a report.
-            if (CredentialForms.occurIn(String.join(" ", arguments))) {
+            if (CredentialForms.occurIn(String.join(" ", arguments))
+                    || new MisplacedSecrets(List.of(arguments)).holdKnownSecret()) {
                 String cause =
                         "an argument holds a secret, a token or a connection file's text, and is not shown; give the file's path with --cluster";
                 return refuse(new ParameterException(parser, cause), arguments, err);

@@ -193,6 +193,20 @@ class MisplacedCredentialsTest {
     }
 
     @Test
+    void soIsAnyLongSecretByACommandThatKnowsIt() throws IOException {
+        Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
+        for (String known : List.of(secret, "correct horse battery")) {
+            Path file = Files.writeString(folder.resolve("known.json"), text.replace(secret, known));
+            for (CommandRun run : List.of(
+                    CommandRun.of("export", "--cluster", file, model, "-o", folder.resolve(known + ".aut")),
+                    CommandRun.of("submit", "--cluster", file, model, "--set", known + "=1"),
+                    CommandRun.of("check", "--cluster", file, model, "--against", model, "--accept", known))) {
+                assertThat(refusal(run)).contains("an argument holds").doesNotContain(known);
+            }
+        }
+    }
+
+    @Test
     void aFileThatHoldsOnlyASecretIsNotQuoted() throws IOException {
         String data = "--data=" + folder.resolve("data");
         Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");

@@ -50,11 +50,23 @@ public final class MisplacedSecrets {
 
     /** For any message. It hides an argument that is the secret of a connection file which the command or its environment names. */
     String knownHiddenIn(String message) {
-        return Stream.concat(values.stream(), Stream.ofNullable(System.getenv("REACHLINE_CLUSTER")))
-                .filter(name -> name.endsWith(".json") && new File(name).isFile())
-                .flatMap(name -> secretIn(Path.of(name)).stream())
+        return knownSecrets()
                 .filter(values::contains)
                 .reduce(message, (shown, secret) -> shown.replace(secret, CredentialForms.HIDDEN));
+    }
+
+    /** Whether an argument holds such a secret, and that is too long to be a word which the user means. */
+    public boolean holdKnownSecret() {
+        return knownSecrets()
+                .filter(secret -> secret.length() >= SHORTEST_SUSPECT)
+                .anyMatch(secret ->
+                        values.stream().anyMatch(value -> value.contains(secret) && !new File(value).exists()));
+    }
+
+    private Stream<String> knownSecrets() {
+        return Stream.concat(values.stream(), Stream.ofNullable(System.getenv("REACHLINE_CLUSTER")))
+                .filter(name -> name.endsWith(".json") && new File(name).isFile())
+                .flatMap(name -> secretIn(Path.of(name)).stream());
     }
 
     private static Optional<String> secretIn(Path file) {

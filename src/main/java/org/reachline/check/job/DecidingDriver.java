@@ -44,7 +44,7 @@ import org.reachline.states.symbolic.ExactLoop;
  */
 final class DecidingDriver implements Job {
     /** Most counts are over by then. */
-    private static final long COUNTS_HEAD_START_MILLIS = 2_000;
+    private static final long COUNTS_HEAD_START_MILLIS = 5_000;
 
     /** A count has this part of a time limit before the deciders compete with it. */
     private static final int TIME_LIMIT_PER_HEAD_START = 4;

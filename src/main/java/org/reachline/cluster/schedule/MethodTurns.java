@@ -8,7 +8,8 @@ import org.reachline.check.RunRole;
 import org.reachline.cluster.policy.Entitlement;
 import org.reachline.cluster.policy.MethodRace;
 
-/** Has each task's {@link MethodRace} say what its runs are entitled to, and ends the attempts of those that are entitled to nothing. */
+/** Has each task's {@link MethodRace} say what its runs are entitled to, and ends the attempts of those that are entitled to nothing.
+ * Deciders that no job needs yet get only idle cores. */
 final class MethodTurns {
     private final Fleet fleet;
     private final Runs runs;
@@ -25,6 +26,12 @@ final class MethodTurns {
         for (AwaitedTask task : List.copyOf(runs.awake())) {
             if (task.race != null) {
                 review(task, task.race, task.confirmed ? idleCores : 0, nowMillis);
+            } else if (task.spec.decides()) {
+                entitle(
+                        task.runs().getFirst(),
+                        task.confirmed ? Entitlement.DUE : Entitlement.IDLE_CORES,
+                        false,
+                        nowMillis);
             }
         }
         runs.lullWaitingTasks();

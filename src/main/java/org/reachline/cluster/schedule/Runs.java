@@ -45,14 +45,14 @@ final class Runs {
         return byName.values();
     }
 
-    /** Returns the tasks that are new or have begun. Nothing changes which runs of the others are due, and no other run of theirs may have idle cores. */
+    /** Returns the tasks that are new or have begun, and the deciders that wait for idle cores. Nothing changes which runs of the others are due, and no other run of theirs may have idle cores. */
     Collection<AwaitedTask> awake() {
         return awake;
     }
 
     /** Is called once the new tasks know which of their runs are due. */
     void lullWaitingTasks() {
-        awake.removeIf(task -> !task.begun);
+        awake.removeIf(task -> !task.begun && (task.confirmed || !task.spec.decides()));
     }
 
     /** Notes that a task has an attempt. */

@@ -62,15 +62,31 @@ class DecidingTasksTest {
         Simulation cluster = deciding(1, 1);
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1_000, 1)));
         cluster.time.pass(2_000);
-        TaskSpec deciders =
-                TaskSpec.deciding(Cbor.write(SimulatedTask.composition(1, 15)), true, "", Estimate.UNKNOWN, false);
-        CompletableFuture<LeaderOrder.Reply> reply =
-                cluster.nodes.getFirst().lastDriver.ask(deciders, false);
+        CompletableFuture<LeaderOrder.Reply> reply = askForDeciders(cluster);
 
         cluster.time.pass(40_000);
         assertThat(cluster.attempts).hasSize(1);
         cluster.time.pass(120_000);
         assertThat(reply).isCompleted();
+    }
+
+    @Test
+    void theDecidersOfACountTakeNoCoreFromItsWideSearchButUseThoseThatANarrowOneLeaves() {
+        for (int width : new int[] {1, 1_000}) {
+            Simulation cluster = deciding(1, 4);
+            cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1_000, width)));
+            cluster.time.pass(8_000);
+            var _ = askForDeciders(cluster);
+            cluster.time.pass(4_000);
+
+            assertThat(cluster.attempts).hasSize(width == 1 ? 2 : 1);
+        }
+    }
+
+    private static CompletableFuture<LeaderOrder.Reply> askForDeciders(Simulation cluster) {
+        TaskSpec deciders =
+                TaskSpec.deciding(Cbor.write(SimulatedTask.composition(1, 15)), true, "", Estimate.UNKNOWN, false);
+        return cluster.nodes.getFirst().lastDriver.ask(deciders, false);
     }
 
     /** Returns how long the slowest revision took. */

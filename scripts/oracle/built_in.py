@@ -73,7 +73,9 @@ def drops_invariant(model: Model, name: str) -> bool:
 
 def losing_by_keep_all(graph: Graph) -> Iterator[str]:
     for rule in (rule for rule in graph.model.switches if rule.keep_all):
-        if away_at(graph, rule) & set(graph.namesakes(rule)) - set(graph.keepable(rule)):
+        old, new = (graph.nets[name].top.instances for name in (rule.source, rule.target))
+        lost = away_at(graph, rule) & new.keys() - set(graph.keepable(rule))
+        if any(old[name].declared_module() == new[name].declared_module() for name in lost):
             yield rule.source
 
 

@@ -57,6 +57,9 @@ class Instance:
     written_module: str | None = None
     arguments: tuple[int, ...] = ()
 
+    def declared_module(self) -> str:
+        return (self.written_module or self.module).partition("[")[0]
+
     def has_module_of(self, other: Instance) -> bool:
         return (self.written_module or self.module) == (other.written_module or other.module)
 

@@ -142,7 +142,7 @@ class TextDraw:
             "condition rests[k in Cells] = cell[k].p[0] and not cell[k].tint[Red]",
             f"condition all_rest = all {IN_SERVICE} : rests[k]",
             f"configuration Line[{', '.join(modes)}{where}] {{",
-            f"  instance cell[{IN_SERVICE}] : Cell({self.pick('WAIT[k]', 'WAIT[k] + LAG')}, {self.pick(1, 1, 2, 'k')})",
+            f"  instance cell[{IN_SERVICE}] : Cell({self.pick('WAIT[k]', 'WAIT[k] + LAG')}, {self.pick(1, 1, 2, 'k', 'CAP + 1')})",
             "  for k in 2..N where k != OUT {",
             self.maybe(0.7, "    connect cell[k - 1].done -> cell[k].go[1], cell[k].go[2]"),
             self.maybe(0.7, "    connect cell[k].ready -> cell[k - 1].free"),
@@ -201,7 +201,7 @@ def draw(seed: int) -> tuple[str, dict[str, int], Model]:
             continue
         nets = graph.nets
         if all(
-            nets[rule.source].untimed(name) == nets[rule.target].untimed(name)
+            name in graph.namesakes(rule) and nets[rule.source].untimed(name) == nets[rule.target].untimed(name)
             for rule in model.switches
             for name in rule.keep
         ):

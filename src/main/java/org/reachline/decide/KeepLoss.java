@@ -57,7 +57,7 @@ public record KeepLoss(Switch change, List<Instance> restarted, Formula harmless
         BitSet kept = new BitSet();
         change.kept().forEach(place -> kept.set(place.source()));
         List<Instance> restarted = source.instances().stream()
-                .filter(instance -> instance.module().equals(modulesInTarget.get(instance.path())))
+                .filter(instance -> instance.declaredModule().equals(modulesInTarget.get(instance.path())))
                 .filter(instance -> placesOf(instance).anyMatch(place -> !kept.get(place)))
                 .toList();
         if (restarted.isEmpty()) {
@@ -87,7 +87,7 @@ public record KeepLoss(Switch change, List<Instance> restarted, Formula harmless
 
     private static Map<String, String> modulesByPath(Model model, int configuration) {
         return model.configurations().get(configuration).instances().stream()
-                .collect(Collectors.toMap(Instance::path, Instance::module));
+                .collect(Collectors.toMap(Instance::path, Instance::declaredModule));
     }
 
     /** Returns the places of an instance and of all inside it. */

@@ -18,4 +18,14 @@ public record Instance(
         transitions = List.copyOf(transitions);
         children = List.copyOf(children);
     }
+
+    /** Returns its module's name as it is declared: {@code Belt} for {@code Belt(slots=3)}, which is that module in one size. */
+    public String declaredModule() {
+        return withoutSizes(module);
+    }
+
+    public static String withoutSizes(String module) {
+        int sizes = module.indexOf('(');
+        return sizes > 0 ? module.substring(0, sizes) : module;
+    }
 }

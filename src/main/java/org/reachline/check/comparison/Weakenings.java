@@ -122,25 +122,29 @@ final class Weakenings {
     /** What a module demands is all that a new instance is held to. The {@link LiveSteps} of a used one are compared there. */
     private void compareModule(String module, boolean used) {
         String where = Loss.MODULE + module;
+        String successor = revised.text.demands().successorOf(module, old.text.demands());
         try {
-            compare(demands(old, module, used).toList(), new ObligationSet(demands(revised, module, used)), Set.of());
+            compare(
+                    demands(old, module, used, where).toList(),
+                    new ObligationSet(demands(revised, successor, used, where)),
+                    Set.of());
         } catch (ModelException _) {
             losses.add(new Loss("there is too much to compare", module, where));
         }
         Set<String> assumed = Set.copyOf(old.text.demands().assumptions(module));
-        revised.text.demands().assumptions(module).stream()
+        revised.text.demands().assumptions(successor).stream()
                 .filter(line -> !used && !assumed.contains(line))
                 .forEach(line -> losses.add(new Loss(line + " is new", new Assumption(line, null).path(), where)));
     }
 
-    private Stream<Obligation> demands(CheckedModel side, String module, boolean used) {
+    private Stream<Obligation> demands(CheckedModel side, String module, boolean used, String where) {
         return side.text.demands().of(module, edited, !used).stream()
                 .map(demand -> new Obligation(
                         kindOf(demand),
                         demand.name(),
                         demand.meaning(),
                         new Written(demand.bounds()),
-                        Loss.MODULE + module,
+                        where,
                         List.of(),
                         null));
     }

@@ -37,6 +37,23 @@ final class ShorterFormsGateTest {
     }
 
     @Test
+    void aModuleInAnotherSizeStillHasItsProperties(@TempDir Path folder) {
+        String old = """
+                module Ring(n) { place p[0] = 1, p[1..n]  transition t[k in 0..n] : p[k][1, inf] -> p[(k + 1) mod (n + 1)]
+                  property works : live t[0] }
+                configuration C { instance ring : Ring(2) }
+                """;
+        String larger = old.replace("Ring(2)", "Ring(3)");
+        try (RevisionGate gate = new RevisionGate(folder)) {
+            assertThat(gate.verdict(old, larger)).isEqualTo(Verdict.NOTHING_NEW);
+            assertThat(gate.verdict(
+                            old,
+                            larger.replace("property works : live t[0]", "if n < 3 { property works : live t[0] }")))
+                    .isEqualTo(Verdict.UNSURE);
+        }
+    }
+
+    @Test
     void aCoarserUnitDoesNotMakeALongerBoundLookShorter(@TempDir Path folder) {
         try (RevisionGate gate = new RevisionGate(folder)) {
             assertThat(gate.verdict(OLD, OLD.replace("100ms", "1s").replace("LIMIT = 3s", "LIMIT = 30s")))

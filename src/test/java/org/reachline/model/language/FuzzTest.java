@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +30,21 @@ class FuzzTest {
     void damagedTextIsReadOrRefused() {
         for (long seed = 0; seed < 20; seed++) {
             fuzz(RandomModels.draft(seed).text(), seed, ROUNDS);
+        }
+        assertThat(List.of(accepted, refused)).allMatch(count -> count > ROUNDS / 4);
+    }
+
+    @Test
+    void damagedLoopsAndModesAreReadOrRefused() throws IOException {
+        for (String files : List.of("factory/main factory/stations", "tutorial/modes tutorial/parts")) {
+            StringBuilder text = new StringBuilder();
+            for (String file : Splitter.on(' ').split(files)) {
+                text.append(Files.readString(Path.of("examples", file + ".tnces")));
+            }
+            fuzz(
+                    text.toString().replaceAll("import \".*|#.*", "").replace("RECIPES = 5", "RECIPES = 1"),
+                    0,
+                    4 * ROUNDS);
         }
         assertThat(List.of(accepted, refused)).allMatch(count -> count > ROUNDS / 4);
     }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Excerpts;
+import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Index;
@@ -22,8 +23,13 @@ import org.reachline.model.language.syntax.Scope;
 record Bindings(Site site, @Nullable Variable innermost) implements Scope {
     private static final int LONGEST_SUMMARY = 200;
 
-    /** @param summary its value and those of the outer ones, for the message of a mistake */
-    record Variable(String name, Index value, @Nullable Variable outer, String summary) {}
+    /**
+     * One loop variable.
+     *
+     * @param summary its value and those of the outer ones, for the message of a mistake
+     * @param depth how many they are together. A name is looked up through all, so each loop holds that to a limit.
+     */
+    record Variable(String name, Index value, @Nullable Variable outer, String summary, int depth) {}
 
     static Bindings outermost(Site site) {
         return new Bindings(site, null);
@@ -48,7 +54,12 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
             return this;
         }
         String summary = (innermost == null ? "" : innermost.summary() + ", ") + variable + " = " + value.text();
-        return new Bindings(site, new Variable(variable, value, innermost, Excerpts.of(summary, LONGEST_SUMMARY)));
+        return new Bindings(
+                site, new Variable(variable, value, innermost, Excerpts.of(summary, LONGEST_SUMMARY), variables() + 1));
+    }
+
+    private int variables() {
+        return innermost == null ? 0 : innermost.depth();
     }
 
     @Override
@@ -103,6 +114,7 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
 
     @Override
     public void spend(long tokens, Location location) {
+        Limit.NESTING.check(variables(), location);
         site.model.budget.spend(tokens, locate(location));
     }
 }

@@ -111,7 +111,7 @@ final class Site {
         return conditionsByArray.computeIfAbsent(array, _ -> {
             Map<String, Condition> elements = new LinkedHashMap<>();
             for (Statement.Condition line : conditions.get(array)) {
-                for (DeclaredName.Element element : line.name().elements(scope(), 1)) {
+                for (DeclaredName.Element element : line.name().elements(scope(), line.length())) {
                     Condition earlier = elements.put(element.name().text(), new Condition(element, line));
                     if (earlier != null) {
                         throw element.name().repeats(earlier.element().name());

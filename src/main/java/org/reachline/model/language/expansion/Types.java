@@ -62,7 +62,10 @@ final class Types {
     /** Returns the values of a type or mode. A range is worked out in the scope. */
     Optional<List<Index>> valuesOf(Name name, Scope scope) {
         return switch (declared.get(name.text())) {
-            case Statement.Subrange range -> Optional.of(range.values().in(scope));
+            case Statement.Subrange range -> {
+                scope.spend(range.length(), name.location());
+                yield Optional.of(range.values().in(scope));
+            }
             case Statement.Enumeration enumeration ->
                 Optional.of(
                         values(enumeration).values().stream().map(Value::index).toList());

@@ -129,7 +129,8 @@ public final class FileParser {
         Name name = tokens.name();
         tokens.expect("=");
         if (!isMode && (!tokens.at(SourceToken.Kind.NAME) || NumberParser.continuesRange(tokens.following()))) {
-            return new Statement.Subrange(name, new LoopParser(tokens).range());
+            long start = tokens.taken();
+            return new Statement.Subrange(name, new LoopParser(tokens).range(), tokens.taken() - start);
         }
         return new Statement.Enumeration(name, isMode, tokens.separated(",", () -> {
             DeclaredName value = names.declared();

@@ -19,15 +19,11 @@ public record Loop(List<Range> ranges, Template<Boolean> filter, Location locati
     /** Returns the turns. Each combination is charged so many tokens before it is made, so a huge loop is refused at once. */
     public List<Turn> turns(Scope scope, long tokens) {
         List<Turn> turns = List.of(new Turn(scope, List.of()));
-        for (int position = 0; position < ranges.size(); position++) {
-            Range range = ranges.get(position);
+        for (Range range : ranges) {
             List<Turn> longer = new ArrayList<>();
             for (Turn turn : turns) {
                 List<Index> values = range.values().in(turn.scope());
-                turn.scope()
-                        .spend(
-                                Math.max(1, values.size()) * (position == ranges.size() - 1 ? tokens : ranges.size()),
-                                location);
+                turn.scope().spend(Math.max(1, values.size()) * tokens, location);
                 for (Index value : values) {
                     List<Index> indices = new ArrayList<>(turn.indices());
                     indices.add(value);

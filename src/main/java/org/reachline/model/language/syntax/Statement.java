@@ -17,7 +17,7 @@ public sealed interface Statement {
     record Unit(Name keyword, ClockUnit unit) implements Statement {}
 
     /** A name for a range of numbers. */
-    record Subrange(Name name, Template<List<Index>> values) implements Statement {}
+    record Subrange(Name name, Template<List<Index>> values, long length) implements Statement {}
 
     /** An enumeration, or a mode: one of the ways in which the configurations of a product differ. */
     record Enumeration(Name name, boolean isMode, List<Value> values) implements Statement {}

@@ -60,8 +60,10 @@ final class Constants {
         Constants own = new Constants();
         for (Declaration.Constant constant : declared.values()) {
             Member.Assignment line = assignments.get(constant.name().text());
-            own.declare(line == null ? constant : new Declaration.Constant(line.constant(), line.value()));
-            budget.spend(constant.value().terms().count(), constant.name().location());
+            Declaration.Constant valid =
+                    line == null ? constant : new Declaration.Constant(line.constant(), line.value());
+            own.declare(valid);
+            budget.spend(valid.value().terms().count(), valid.name().location());
         }
         own.resolve();
         return own;

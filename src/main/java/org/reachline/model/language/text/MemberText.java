@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.reachline.model.Formula;
+import org.reachline.model.Instance;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
@@ -68,7 +69,7 @@ final class MemberText {
             case Member.Instance instance ->
                 Map.entry(
                         "instance " + instance.name().text(),
-                        " : " + instance.module().text()
+                        " : " + Instance.withoutSizes(instance.module().text())
                                 + unless(
                                         "()",
                                         instance.arguments().stream()

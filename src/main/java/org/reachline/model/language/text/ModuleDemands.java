@@ -8,9 +8,11 @@ import com.google.common.graph.Traverser;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.reachline.model.Instance;
 import org.reachline.model.language.syntax.Declaration;
 
 /** Tells from a valid model's text what a module demands of each of its instances, whether or not it has any. */
@@ -69,6 +71,16 @@ public final class ModuleDemands {
                         .depthFirstPreOrder(new ModuleSite(modules, block))
                         .forEach(site -> demands.addAll(site.demands(withLiveSteps))));
         return demands;
+    }
+
+    /** Returns what has become of an old model's module: itself, or else the same module in another size, a new one if there is one. */
+    public String successorOf(String module, ModuleDemands old) {
+        return has(module)
+                ? module
+                : modules.names().stream()
+                        .filter(name -> Instance.withoutSizes(name).equals(Instance.withoutSizes(module)))
+                        .min(Comparator.comparing(old::has))
+                        .orElse(module);
     }
 
     public boolean has(String module) {

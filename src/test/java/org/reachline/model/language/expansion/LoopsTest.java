@@ -203,6 +203,17 @@ final class LoopsTest {
     }
 
     @Test
+    void aLongTestOrRangeIsChargedEachTimeThatItIsWorkedOut() {
+        String zero = "0" + " + 0".repeat(50_000);
+        for (String text : List.of(
+                "condition c[k in 1..100000 where k < " + zero + "] = p",
+                "type T = 1.." + zero + "  module N { for k in 1..100000 { place p[T] } }",
+                "module N { for i in 1..100000, j in 1.." + zero + ", k in 1..1 { } }")) {
+            Texts.assertRefused(text, "words and signs");
+        }
+    }
+
+    @Test
     void deepNestingIsRefusedAndNeedsNoStack() {
         for (String text : List.of(
                 "module N { " + "for k in 1..1 { ".repeat(50_000),

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.decide.KeepLoss;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
@@ -115,6 +116,17 @@ final class ModesTest {
                 Models.parse(LINE + "switch s : Full -> Low " + keep).switches().getFirst();
         assertThat(String.join(" ", Lists.transform(change.kept(), place -> "" + place.keepsClock())))
                 .isEqualTo(runningOn);
+    }
+
+    @Test
+    void keepAllIsWatchedForAnInstanceWhoseSizeChanges() {
+        Model model = Models.parse("""
+                constant N = 1  mode Size = Small, Large(N = 2)
+                module Row(n) { place slot[1..n] }
+                configuration C[Size] { instance row : Row(N) }
+                switch grow : Small -> Large keep all
+                """);
+        assertThat(KeepLoss.in(model)).hasSize(1);
     }
 
     @Test

@@ -103,7 +103,6 @@ public final class Ladder implements Decider {
             ModeCluster cluster = clusters.get(index);
             assumptions.get(index).prove(effort);
             safety.prove(cluster, effort);
-            BoundProofs.prove(board, cluster, effort);
             time.prove(cluster);
         }
 

@@ -40,9 +40,6 @@ final class ModeCluster {
     /** All are proved. */
     volatile Lemmas lemmas = Lemmas.NONE;
 
-    /** The stations whose places are proved to be bounded. Whoever adds lemmas adds to it. */
-    final BitSet bounded = new BitSet();
-
     private final Board board;
     private final CoverRuns runs;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
@@ -114,7 +111,11 @@ final class ModeCluster {
             exact.or(rung.stations());
             faces.keySet().forEach(exact::clear);
         }
-        return new CoverBuilder(line, boundaries, modes, exact, faces, granted);
+        CoverBuilder builder = new CoverBuilder(line, boundaries, modes, exact, faces, granted);
+        if (rung.stations().equals(rungs.stations) || rung.mostWork() > Effort.SLICES.sliceWork) {
+            builder.allowLargeCounters();
+        }
+        return builder;
     }
 
     private Optional<StationInterface> interfaceOf(Boundary boundary, Lemmas granted) {

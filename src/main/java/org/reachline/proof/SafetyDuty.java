@@ -29,6 +29,21 @@ record SafetyDuty(int mode, Subject subject) {
         }
     }
 
+    /** The station's places are bounded. That is shown once a search of a cover that has them comes to its end. */
+    record Bounded(int station) implements Subject {
+        @Override
+        public Reads reads() {
+            return Reads.NOTHING;
+        }
+
+        @Override
+        public BitSet home(StationLine line, List<Integer> modes) {
+            BitSet own = new BitSet();
+            own.set(station);
+            return own;
+        }
+    }
+
     /** A step with a transition that sends has one that takes. So without any that take, none that sends ever fires. */
     record Taken(Fires sending, Fires taking) implements Subject {
         @Override

@@ -8,7 +8,10 @@ import static org.reachline.proof.cover.CoverQuery.NONE;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.stream.Stream;
+import org.reachline.proof.line.Lemmas;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +30,7 @@ import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 
 /**
- * Proves invariants, required events and all else that is about single states and steps. Each condition that is proved becomes a lemma for
+ * Proves invariants, required events, bounds and all else that is about single states and steps. Each condition that is proved becomes a lemma for
  * the others. Several clusters may be proved at once.
  */
 final class SafetyProofs {
@@ -37,25 +40,28 @@ final class SafetyProofs {
     private final SetMultimap<SafetyDuty, Question> neededBy = LinkedHashMultimap.create();
     /** That a switch never opens, for each one into a mode that no run has entered. */
     private final Map<LineSwitch, SafetyDuty> closings = new HashMap<>();
+    /** For the stations whose arcs do not show that they are bounded. */
+    private final List<SafetyDuty> bounds = new ArrayList<>();
     /** With the words for how. */
     private final Map<SafetyDuty, String> proved = new ConcurrentHashMap<>();
 
     SafetyProofs(Board board, StationLine line) {
         this.board = board;
         this.line = line;
-        SafetyDuties obligations = new SafetyDuties(board.questions(), line);
+        SafetyDuties duties = new SafetyDuties(board.questions(), line);
         for (Question question : board.open()) {
-            obligations.of(question).ifPresent(all -> {
+            duties.of(question).ifPresent(all -> {
                 needs.putAll(question, all);
-                all.forEach(obligation -> neededBy.put(obligation, question));
+                all.forEach(duty -> neededBy.put(duty, question));
                 if (all.isEmpty()) {
                     board.pass(question, new Ruling.Passed(TimeProofs.BY_STRUCTURE));
                 }
             });
         }
+        IntStream.range(0, line.modes().size()).forEach(this::addBounds);
         for (LineSwitch change : line.switches()) {
             if (!board.isEntered(change.target())) {
-                SafetyDuty closed = obligations.always(
+                SafetyDuty closed = duties.always(
                         change.source(), new Formula.Not(change.declared().guard()));
                 closings.put(change, closed);
                 neededBy.put(closed, new Question.NeverEntered(change.target()));
@@ -63,51 +69,70 @@ final class SafetyProofs {
         }
     }
 
-    /** Goes on for as long as new lemmas help. Only the first effort is spent on mere warnings. */
-    void prove(ModeCluster cluster, Effort effort) {
-        for (boolean gaining = true; gaining; ) {
-            gaining = false;
-            Map<SafetyDuty.Subject, BitSet> homes = new HashMap<>();
-            Map<BitSet, List<SafetyDuty>> byHome = neededBy.keySet().stream()
-                    .filter(obligation -> cluster.modes.contains(obligation.mode()) && isWanted(obligation, effort))
-                    .collect(groupingBy(
-                            obligation -> homes.computeIfAbsent(
-                                    obligation.subject(), subject -> subject.home(line, cluster.modes)),
-                            LinkedHashMap::new,
-                            toList()));
-            for (Map.Entry<BitSet, List<SafetyDuty>> group : byHome.entrySet()) {
-                List<SafetyDuty> left = group.getValue();
-                for (Rung rung : cluster.rungs.all(group.getKey(), effort)) {
-                    if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
-                        gaining |= attempt(cluster, rung, left);
-                        left.removeIf(proved::containsKey);
-                    }
-                }
+    private void addBounds(int mode) {
+        for (int station : line.mode(mode).stations().stream().toArray()) {
+            SafetyDuty duty = new SafetyDuty(mode, new SafetyDuty.Bounded(station));
+            if (line.bounds().isBounded(line.stations().get(station))) {
+                post(duty, TimeProofs.BY_STRUCTURE);
+            } else {
+                bounds.add(duty);
             }
         }
     }
 
-    private boolean isWanted(SafetyDuty obligation, Effort effort) {
-        return !proved.containsKey(obligation)
-                && neededBy.get(obligation).stream()
-                        .anyMatch(question -> board.isOpen(question)
-                                && (effort == Effort.SLICES || board.questions().isRequired(question)));
+    /** Goes on for as long as new lemmas help. Only the first effort is spent on mere warnings. */
+    void prove(ModeCluster cluster, Effort effort) {
+        List<SafetyDuty> wanted = Stream.concat(
+                        neededBy.keySet().stream().filter(duty -> isWanted(duty, effort)), bounds.stream())
+                .filter(duty -> cluster.modes.contains(duty.mode()))
+                .toList();
+        Map<SafetyDuty.Subject, BitSet> homes = new HashMap<>();
+        Map<BitSet, List<SafetyDuty>> byHome = wanted.stream()
+                .collect(groupingBy(
+                        duty -> homes.computeIfAbsent(duty.subject(), subject -> subject.home(line, cluster.modes)),
+                        LinkedHashMap::new,
+                        toList()));
+        for (Lemmas before = null; !cluster.lemmas.equals(before); ) {
+            before = cluster.lemmas;
+            byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.slices(home, effort), duties));
+            if (cluster.lemmas.equals(before)) {
+                climb(cluster, cluster.rungs.lines(new BitSet(), effort).stream().limit(1).toList(), wanted);
+            }
+            if (cluster.lemmas.equals(before)) {
+                byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.lines(home, effort), duties));
+            }
+        }
     }
 
-    /** Returns whether it has added a lemma. */
-    private boolean attempt(ModeCluster cluster, Rung rung, List<SafetyDuty> obligations) {
+    private boolean isWanted(SafetyDuty duty, Effort effort) {
+        return neededBy.get(duty).stream()
+                .anyMatch(question -> board.isOpen(question)
+                        && (effort == Effort.SLICES || board.questions().isRequired(question)));
+    }
+
+    private void climb(ModeCluster cluster, List<Rung> rungs, List<SafetyDuty> duties) {
+        for (Rung rung : rungs) {
+            List<SafetyDuty> left =
+                    duties.stream().filter(duty -> !proved.containsKey(duty)).toList();
+            if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
+                attempt(cluster, rung, left);
+            }
+        }
+    }
+
+    private void attempt(ModeCluster cluster, Rung rung, List<SafetyDuty> duties) {
         List<SafetyDuty.Subject> subjects =
-                obligations.stream().map(SafetyDuty::subject).distinct().toList();
+                duties.stream().map(SafetyDuty::subject).distinct().toList();
         CoverBuilder builder = cluster.newCover(
                 rung,
                 Reads.allOf(subjects.stream().map(SafetyDuty.Subject::reads).toList()));
         Map<SafetyDuty.Subject, SafetyQuery.Check> patterns = new HashMap<>();
         subjects.forEach(subject -> patterns.put(subject, checkOf(subject, builder)));
         Cover cover = builder.build();
-        Map<SafetyQuery.Check, List<SafetyDuty>> byCheck = obligations.stream()
+        Map<SafetyQuery.Check, List<SafetyDuty>> byCheck = duties.stream()
                 .collect(groupingBy(
-                        obligation -> requireNonNull(patterns.get(obligation.subject()))
-                                .in(cover.modeOf(obligation.mode())),
+                        duty -> requireNonNull(patterns.get(duty.subject()))
+                                .in(cover.modeOf(duty.mode())),
                         LinkedHashMap::new,
                         toList()));
         List<List<SafetyDuty>> byIndex = List.copyOf(byCheck.values());
@@ -119,21 +144,21 @@ final class SafetyProofs {
                         .boxed())
                 .flatMap(index -> byIndex.get(index).stream())
                 .toList();
-        boolean newLemma = false;
-        for (SafetyDuty obligation : passing) {
-            post(obligation, rung.words());
-            if (obligation.subject() instanceof SafetyDuty.Always always) {
-                cluster.lemmas = cluster.lemmas.withInvariant(obligation.mode(), always.condition());
-                newLemma = true;
+        for (SafetyDuty duty : passing) {
+            if (!(duty.subject() instanceof SafetyDuty.Bounded(int station)) || builder.isExact(station)) {
+                post(duty, rung.words());
+            }
+            if (duty.subject() instanceof SafetyDuty.Always always) {
+                cluster.lemmas = cluster.lemmas.withInvariant(duty.mode(), always.condition());
             }
         }
-        return newLemma;
     }
 
     private static SafetyQuery.Check checkOf(SafetyDuty.Subject subject, CoverBuilder builder) {
         return switch (subject) {
             case SafetyDuty.Always always ->
                 new SafetyQuery.Check(NONE, builder.fact(_ -> always.condition(), false), NONE, NONE);
+            case SafetyDuty.Bounded _ -> new SafetyQuery.Check(NONE, NONE, NONE, NONE);
             case SafetyDuty.Taken taken ->
                 new SafetyQuery.Check(
                         NONE,
@@ -143,9 +168,12 @@ final class SafetyProofs {
         };
     }
 
-    private void post(SafetyDuty obligation, String words) {
-        proved.put(obligation, words);
-        for (Question question : neededBy.get(obligation)) {
+    private void post(SafetyDuty duty, String words) {
+        proved.put(duty, words);
+        if (duty.subject() instanceof SafetyDuty.Bounded(int station)) {
+            board.provedBounded(duty.mode(), line.placesOf(station, duty.mode()));
+        }
+        for (Question question : neededBy.get(duty)) {
             if (needs.containsKey(question) && needs.get(question).stream().allMatch(proved::containsKey)) {
                 board.pass(question, new Ruling.Passed(words));
             }

@@ -85,20 +85,40 @@ final class UnitedNet {
         return members.size() - 1;
     }
 
-    /** Whether no cycle of markings has only transitions that are not delayed. False if it cannot tell. */
-    boolean hasNoInstantLoop() {
+    /** Returns the members that can fire twice in one instant, as far as their own arcs and guards tell. */
+    BitSet undelayed() {
+        BitSet undelayed = new BitSet();
+        for (int index = 0; index < members.size(); index++) {
+            Member member = members.get(index);
+            undelayed.set(index, !member.delayed && !member.guard.equals(Logic.FALSE));
+        }
+        return undelayed;
+    }
+
+    /**
+     * Returns those of some members that may be on a cycle of markings on which no others fire.
+     *
+     * @param unknown places that switches may fill and empty at any time
+     */
+    BitSet recurring(BitSet candidates, BitSet unknown) {
         // A place whose declared tokens vary gets two, so that it is taken for no part of a machine with one token.
         List<Place> places = IntStream.range(0, mostTokens.length)
-                .mapToObj(place -> new Place("", leastTokens[place] == mostTokens[place] ? mostTokens[place] : 2))
+                .mapToObj(place -> new Place(
+                        "", leastTokens[place] == mostTokens[place] && !unknown.get(place) ? mostTokens[place] : 2))
                 .toList();
-        List<Transition> transitions =
-                IntStream.range(0, members.size()).mapToObj(this::transitionOf).toList();
+        List<Transition> transitions = new ArrayList<>();
+        IntStream.range(0, members.size()).mapToObj(this::transitionOf).forEach(transitions::add);
+        unknown.stream().forEach(place -> {
+            transitions.add(freeTransition(List.of(new Take(place, 1, 0, Take.INFINITY)), List.of()));
+            transitions.add(freeTransition(List.of(), List.of(new Put(place, 1))));
+        });
         Configuration net = new Configuration("", places, transitions, List.of(), List.of(), Location.NONE);
-        return TimeLockProof.loopsOf(
-                        net,
-                        index -> !members.get(index).delayed
-                                && !members.get(index).guard.equals(Logic.FALSE))
-                .isEmpty();
+        return TimeLockProof.loopsOf(net, index -> index >= members.size() || candidates.get(index))
+                .get(0, members.size());
+    }
+
+    private static Transition freeTransition(List<Take> takes, List<Put> puts) {
+        return new Transition("", takes, puts, List.of(), List.of(), false, false, Location.NONE);
     }
 
     private Transition transitionOf(int index) {
@@ -114,12 +134,12 @@ final class UnitedNet {
                 Location.NONE);
     }
 
-    /** Returns what may happen in the instant in which some places have got their declared tokens. Nothing is known of the others. */
-    FirstInstant afterStartOf(BitSet places) {
-        return new FirstInstant(places);
+    /** Returns what may happen in the instant in which some places have got their declared tokens, if only some members fire. */
+    FirstInstant afterStartOf(BitSet places, BitSet candidates) {
+        return new FirstInstant(places, candidates);
     }
 
-    /** Errs towards more happening. */
+    /** Errs towards more happening, and knows nothing of the places that were not started. */
     final class FirstInstant {
         /** The places that may have more tokens than declared, and those that may have fewer. */
         private final BitSet filled = new BitSet();
@@ -127,23 +147,21 @@ final class UnitedNet {
         private final BitSet emptied = new BitSet();
         private final BitSet firing = new BitSet();
 
-        private FirstInstant(BitSet started) {
+        private FirstInstant(BitSet started, BitSet candidates) {
             filled.set(0, mostTokens.length);
             filled.andNot(started);
             emptied.or(filled);
             for (int before = -1; before != firing.cardinality(); ) {
                 Interruption.poll();
                 before = firing.cardinality();
-                IntStream.range(0, members.size())
-                        .filter(index -> !firing.get(index) && mayFire(index))
+                candidates.stream().filter(index -> !firing.get(index) && mayFire(index))
                         .forEach(this::fire);
             }
         }
 
         private boolean mayFire(int index) {
             Member member = members.get(index);
-            return !member.delayed
-                    && member.takes.stream().allMatch(take -> mayHave(take.place(), take.weight()))
+            return member.takes.stream().allMatch(take -> mayHave(take.place(), take.weight()))
                     && mayBe(true, member.guard)
                     && (!member.forced || drivers.get(index).stream().anyMatch(firing::get));
         }

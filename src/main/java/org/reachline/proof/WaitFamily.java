@@ -14,6 +14,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.StateFormula.FiresUnless;
 import org.reachline.model.StateFormula.Marking;
 import org.reachline.proof.cover.Logic;
 import org.reachline.proof.line.LineSwitch;
@@ -26,6 +27,9 @@ import org.reachline.property.WaitCarrying;
  * @param texts for each text, a claim without bounds that covers the modes which have it. No two cover the same mode.
  */
 record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properties) {
+    /** The states and the steps that are a trigger or a response. Only a response with {@code unless} has both. */
+    record Side(Marking states, Fires steps) {}
+
     /** Leaves out the properties with a side that speaks of paths. */
     static List<WaitFamily> allOpen(Board board) {
         Map<List<?>, WaitFamily> families = new LinkedHashMap<>();
@@ -36,7 +40,7 @@ record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properti
                                 .properties()
                                 .get(properties.getFirst())
                                 .name();
-                        List<?> key = List.of(name, text.trigger() instanceof Fires, text.response() instanceof Fires);
+                        List<?> key = List.of(name, text.trigger() instanceof Fires);
                         WaitFamily known = families.get(key);
                         WaitFamily family = families.computeIfAbsent(
                                 known == null || known.isApartFrom(text) ? key : List.of(text),
@@ -58,7 +62,7 @@ record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properti
     }
 
     private static boolean isPlain(StateFormula side) {
-        return side instanceof Marking || side instanceof Fires;
+        return side instanceof Marking || side instanceof Fires || side instanceof FiresUnless;
     }
 
     private boolean isApartFrom(Claim.LeadsTo text) {
@@ -78,30 +82,33 @@ record WaitFamily(Model model, List<Claim.LeadsTo> texts, List<Integer> properti
         return texts.getFirst().scope().isLocal();
     }
 
+    boolean beginsWithStep() {
+        return texts.getFirst().trigger() instanceof Fires;
+    }
+
     boolean carries(LineSwitch change) {
         return !isLocal() || texts.stream().anyMatch(text -> WaitCarrying.carries(model, change.declared(), text));
     }
 
-    StateFormula trigger() {
+    Side trigger() {
         return joined(Claim.LeadsTo::trigger);
     }
 
-    StateFormula response() {
+    Side response() {
         return joined(Claim.LeadsTo::response);
     }
 
-    private StateFormula joined(Function<Claim.LeadsTo, StateFormula> side) {
-        if (side.apply(texts.getFirst()) instanceof Fires) {
-            return new Fires(modes().mapToObj(mode -> textIn(mode)
-                            .map(text ->
-                                    ((Fires) side.apply(text)).transitions().get(mode))
-                            .orElse(List.of()))
-                    .toList());
-        }
-        return new Marking(modes().<Formula>mapToObj(mode -> textIn(mode)
-                        .map(text -> ((Marking) side.apply(text)).formulas().get(mode))
-                        .orElse(Logic.FALSE))
-                .toList());
+    private Side joined(Function<Claim.LeadsTo, StateFormula> side) {
+        List<Formula> states = new ArrayList<>();
+        List<List<Integer>> steps = new ArrayList<>();
+        modes().forEach(mode -> {
+            StateFormula own = textIn(mode).map(side).orElse(StateFormula.truth());
+            StateFormula state = own instanceof FiresUnless both ? both.excuse() : own;
+            StateFormula step = own instanceof FiresUnless both ? both.steps() : own;
+            states.add(state instanceof Marking marking ? marking.formulas().get(mode) : Logic.FALSE);
+            steps.add(step instanceof Fires fires ? fires.transitions().get(mode) : List.of());
+        });
+        return new Side(new Marking(states), new Fires(steps));
     }
 
     /** Each text's lines speak only of its own modes. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,8 @@ final class WaitProof {
     private final ModeCluster cluster;
     private final StationLine line;
     private final WaitFamily family;
-    private final StateFormula trigger;
-    private final StateFormula response;
+    private final WaitFamily.Side trigger;
+    private final WaitFamily.Side response;
     /** Those of the family that are judged in the cluster. */
     private final List<Integer> properties;
 
@@ -59,7 +60,7 @@ final class WaitProof {
         properties = family.properties().stream()
                 .filter(index -> cluster.modes.stream().anyMatch(claimOf(index).scope()::judges))
                 .toList();
-        reads = ClaimForms.readsOf(List.of(trigger, response), line, cluster.modes);
+        reads = ClaimForms.readsOf(List.of(trigger.states(), trigger.steps(), response.states(), response.steps()), line, cluster.modes);
     }
 
     void prove(Effort effort, TimeProofs time) {
@@ -181,32 +182,25 @@ final class WaitProof {
         if (!family.isLocal()) {
             builder.have(CoverBuilder.Switches.ALL);
         }
+        IntFunction<LineCondition> begins = mode -> judges.test(mode) && !family.beginsWithStep()
+                ? stateOf(trigger, mode)
+                : LineCondition.constant(judges.test(mode));
         return new WaitSides(
-                builder.fact(
-                        mode -> judges.test(mode) ? stateOf(trigger, mode, true) : LineCondition.constant(false), true),
-                signalOf(trigger, builder),
-                builder.fact(mode -> stateOf(response, mode, false), false),
-                builder.fact(mode -> stateOf(response, mode, false), true),
-                signalOf(response, builder),
+                builder.fact(begins, true),
+                family.beginsWithStep() ? builder.signal(trigger.steps()).orElseThrow() : NONE,
+                builder.fact(mode -> stateOf(response, mode), false),
+                builder.fact(mode -> stateOf(response, mode), true),
+                builder.signal(response.steps()).orElseThrow(),
                 builder.fact(mode -> LineCondition.constant(isCycle(mode)), true),
                 builder.mark(family::carries));
     }
 
-    /** @param ofStep the value for a side that is a step */
-    private LineCondition stateOf(StateFormula side, int mode, boolean ofStep) {
-        return side instanceof Marking marking
-                ? line.condition(mode, marking.formulas().get(mode))
-                : LineCondition.constant(ofStep);
-    }
-
-    private static int signalOf(StateFormula side, CoverBuilder builder) {
-        return side instanceof Fires steps ? builder.signal(steps).orElseThrow() : NONE;
+    private LineCondition stateOf(WaitFamily.Side side, int mode) {
+        return line.condition(mode, side.states().formulas().get(mode));
     }
 
     private boolean isCycle(int mode) {
-        return trigger instanceof Fires first
-                && response instanceof Fires second
-                && Set.copyOf(first.transitions().get(mode))
-                        .equals(Set.copyOf(second.transitions().get(mode)));
+        return Set.copyOf(trigger.steps().transitions().get(mode))
+                .equals(Set.copyOf(response.steps().transitions().get(mode)));
     }
 }

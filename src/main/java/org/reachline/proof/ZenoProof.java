@@ -48,7 +48,8 @@ final class ZenoProof {
             Set<Integer> reached = Graphs.reachableNodes(carrying, entry);
             BitSet everyPlace = new BitSet();
             everyPlace.set(0, line.placeCount());
-            UnitedNet.FirstInstant instant = new UnitedNet(line, reached).afterStartOf(everyPlace);
+            UnitedNet net = new UnitedNet(line, reached);
+            UnitedNet.FirstInstant instant = net.afterStartOf(everyPlace, net.undelayed());
             starting.stream()
                     .filter(change -> reached.contains(change.source())
                             && instant.mayBe(true, change.guard().whole()))
@@ -67,13 +68,15 @@ final class ZenoProof {
             }
         }
         UnitedNet net = new UnitedNet(line, part);
-        for (Station station : restarted.stream().mapToObj(line.stations()::get).toList()) {
-            BitSet places = new BitSet();
-            places.set(station.firstPlace(), station.endPlace());
-            if (net.afterStartOf(places).mayChange(places)) {
-                return false;
-            }
-        }
-        return net.hasNoInstantLoop();
+        List<BitSet> stations = restarted.stream()
+                .mapToObj(index -> line.stations().get(index).places())
+                .toList();
+        BitSet unknown = new BitSet();
+        stations.forEach(unknown::or);
+        BitSet recurring = net.recurring(net.undelayed(), unknown);
+        return recurring.isEmpty()
+                || (stations.stream()
+                                .noneMatch(places -> net.afterStartOf(places, recurring).mayChange(places))
+                        && net.recurring(recurring, new BitSet()).isEmpty());
     }
 }

@@ -258,7 +258,9 @@ final class RandomStationLines {
             case 0, 1, 2 -> "live " + step;
             case 3 -> step + " leads to " + (dice.chance(0.3) ? step : response) + within;
             case 4 -> step + " leads to " + response + " after " + dice.between(0, 3) + within;
-            case 5, 6 -> state(module) + " leads to " + response + within;
+            case 5, 6 ->
+                (dice.chance(0.8) ? state(module) : step) + " leads to " + response + within
+                        + (dice.chance(0.3) ? " unless " + state(module) : "");
             case 7 -> "AG (%s implies EF (%s))".formatted(dice.of(module.places), state(module));
             case 8 -> "AG (%s implies AF (%s))".formatted(dice.of(module.places), state(module, "or"));
             default ->

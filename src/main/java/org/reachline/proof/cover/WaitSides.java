@@ -7,7 +7,7 @@ package org.reachline.proof.cover;
  * @param trigger a signal, or {@link CoverQuery#NONE} if states begin the waits
  * @param answers the fact that the state surely is the response
  * @param mayAnswer the fact that it may be
- * @param response a signal, or {@link CoverQuery#NONE} if states end the waits
+ * @param response the signal of the steps that are the response
  * @param isCycle the fact that a step with both signals ends one wait and begins the next. Otherwise it answers itself.
  * @param carries the mark of the switches that a wait goes on over
  */

@@ -42,6 +42,7 @@ public final class CoverBuilder {
     private final List<IntFunction<List<Integer>>> signals = new ArrayList<>();
     private final List<Predicate<LineSwitch>> marks = new ArrayList<>();
     private Switches wanted = Switches.KEEPING;
+    private boolean generous;
     private IntPredicate timeDiverges = _ -> false;
 
     /** Which switches a cover has. */
@@ -74,7 +75,7 @@ public final class CoverBuilder {
         });
     }
 
-    private boolean isExact(int station) {
+    public boolean isExact(int station) {
         return places.exact.get(station);
     }
 
@@ -133,6 +134,11 @@ public final class CoverBuilder {
         wanted = some;
     }
 
+    /** Lets counters go far beyond the numbers that the nets name. */
+    public void allowLargeCounters() {
+        generous = true;
+    }
+
     /** Tells for which modes {@link CoverMode#timeDiverges} is proved. */
     public void timeDivergesIn(IntPredicate some) {
         timeDiverges = some;
@@ -157,7 +163,7 @@ public final class CoverBuilder {
                         && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
         CoverNet net = new CoverNet(
-                line.model().rules(), places.tokenLimits, List.copyOf(alike.keySet()), entries, switchesOf(modeOf));
+                line.model().rules(), places.tokenLimits(generous), List.copyOf(alike.keySet()), entries, switchesOf(modeOf));
         return new Cover(net, modeOf, ports);
     }
 

@@ -16,13 +16,16 @@ import org.reachline.proof.cover.Logic;
  * phase, and then one for each observable, which is marked while that holds. Immutable.
  */
 final class CoverPlaces {
+    private static final int OF_INTERFACE = -1;
+
     final StationLine line;
     final BitSet exact;
     final Map<Integer, StationInterface> interfaces;
     /** The exact stations and those with an interface. */
     final BitSet inside;
 
-    final List<Integer> tokenLimits = new ArrayList<>();
+    /** For each place, the line's, or {@link #OF_INTERFACE}. */
+    private final List<Integer> linePlaces = new ArrayList<>();
 
     private final int[] firstOfStation;
     /** For each place of an exact station, the cover's. */
@@ -40,14 +43,14 @@ final class CoverPlaces {
     }
 
     private void add(Station station) {
-        firstOfStation[station.index()] = tokenLimits.size();
+        firstOfStation[station.index()] = linePlaces.size();
         if (exact.get(station.index())) {
             for (int place = station.firstPlace(); place < station.endPlace(); place++) {
-                ofLinePlace[place] = tokenLimits.size();
-                tokenLimits.add(line.bounds().limitOf(place));
+                ofLinePlace[place] = linePlaces.size();
+                linePlaces.add(place);
             }
         } else {
-            tokenLimits.addAll(Collections.nCopies(sizeOf(station), 1));
+            linePlaces.addAll(Collections.nCopies(sizeOf(station), OF_INTERFACE));
         }
     }
 
@@ -57,6 +60,12 @@ final class CoverPlaces {
                 ? station.placeCount()
                 : face.automaton().phases().size()
                         + face.boundary().observables().size();
+    }
+
+    List<Integer> tokenLimits(boolean generous) {
+        return linePlaces.stream()
+                .map(place -> place == OF_INTERFACE ? 1 : line.bounds().limitOf(place, generous))
+                .toList();
     }
 
     StationInterface interfaceOf(int station) {
@@ -76,7 +85,7 @@ final class CoverPlaces {
     }
 
     List<Integer> declaredTokens(int mode) {
-        List<Integer> tokens = new ArrayList<>(Collections.nCopies(tokenLimits.size(), 0));
+        List<Integer> tokens = new ArrayList<>(Collections.nCopies(linePlaces.size(), 0));
         ModeOfLine own = line.mode(mode);
         inside.stream().filter(own.stations()::get).forEach(index -> {
             Station station = line.stations().get(index);

@@ -146,8 +146,14 @@ public final class StationLine {
         return stationOfPlace.length;
     }
 
-    public int stationOfPlace(int place) {
-        return stationOfPlace[place];
+    /** Returns a station's places by their indexes in one configuration. */
+    public BitSet placesOf(int station, int mode) {
+        int[] linePlaces = modes.get(mode).linePlaces();
+        BitSet own = new BitSet();
+        for (int place = 0; place < linePlaces.length; place++) {
+            own.set(place, stationOfPlace[linePlaces[place]] == station);
+        }
+        return own;
     }
 
     public List<ModeOfLine> modes() {

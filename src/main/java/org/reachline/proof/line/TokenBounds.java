@@ -1,5 +1,6 @@
 package org.reachline.proof.line;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.Transition;
@@ -7,8 +8,11 @@ import org.reachline.model.ordering.DisjointSets;
 
 /** What the arcs alone say about a line's tokens: places that arcs join stay bounded if no transition adds to their sum. Immutable. */
 public final class TokenBounds {
-    /** A cover holds so many tokens on any other place, or its declared ones if those are more. */
+    /** A generous cover holds at least so many tokens on any other place. */
     private static final int COUNTER_LIMIT = (1 << 16) - 1;
+
+    /** Other covers hold so many times the largest number of tokens that the nets name. A counter beyond that has mostly run away. */
+    private static final int NAMED_NUMBERS = 4;
 
     private final int[] limits;
     private final BitSet bounded = new BitSet();
@@ -16,6 +20,7 @@ public final class TokenBounds {
     TokenBounds(List<ModeOfLine> modes, int places) {
         DisjointSets joined = new DisjointSets(places);
         BitSet gaining = new BitSet();
+        long named = modes.stream().mapToLong(TokenBounds::largestNumber).max().orElse(0);
         for (ModeOfLine mode : modes) {
             for (Transition transition : mode.net().transitions()) {
                 long gain = 0;
@@ -50,12 +55,30 @@ public final class TokenBounds {
         for (int place = 0; place < places; place++) {
             int group = joined.leastWith(place);
             bounded.set(place, !growingGroups.get(group) && mostInGroup[group] <= Integer.MAX_VALUE);
-            limits[place] = Math.clamp(mostInGroup[group], bounded.get(place) ? 0 : COUNTER_LIMIT, Integer.MAX_VALUE);
+            limits[place] = Math.clamp(
+                    bounded.get(place) ? mostInGroup[group] : NAMED_NUMBERS * named, 0, Integer.MAX_VALUE);
         }
     }
 
-    int limitOf(int place) {
-        return limits[place];
+    private static long largestNumber(ModeOfLine mode) {
+        long largest = Arrays.stream(mode.tokens()).max().orElse(0);
+        for (Transition transition : mode.net().transitions()) {
+            for (Transition.Take take : transition.takes()) {
+                largest = Math.max(largest, take.weight());
+            }
+            for (Transition.Put put : transition.puts()) {
+                largest = Math.max(largest, put.weight());
+            }
+            largest = Math.max(
+                    largest,
+                    transition.tests().mapToInt(Transition.Test::threshold).max().orElse(0));
+        }
+        return largest;
+    }
+
+    /** Returns the most tokens that a cover holds on a place. */
+    int limitOf(int place, boolean generous) {
+        return generous && !bounded.get(place) ? Math.max(limits[place], COUNTER_LIMIT) : limits[place];
     }
 
     public boolean isBounded(Station station) {

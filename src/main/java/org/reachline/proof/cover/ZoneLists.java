@@ -70,6 +70,7 @@ final class ZoneLists {
                 return false;
             }
         }
+        comparisons += (long) zones[COUNT] * rows;
         boolean hadFresh = zones[EXPANDED] < zones[COUNT];
         boolean widens = ++zones[GROWTHS] > GROWTHS_BEFORE_WIDENING + GROWTHS_PER_ZONE * mostZones;
         if (mostZones == 1 || zones[COUNT] > mostZones || widens) {

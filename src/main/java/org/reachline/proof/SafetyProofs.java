@@ -10,14 +10,13 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.stream.Stream;
-import org.reachline.proof.line.Lemmas;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
@@ -25,6 +24,7 @@ import org.reachline.model.Formula;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.Lemmas;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
@@ -96,7 +96,12 @@ final class SafetyProofs {
             before = cluster.lemmas;
             byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.slices(home, effort), duties));
             if (cluster.lemmas.equals(before)) {
-                climb(cluster, cluster.rungs.lines(new BitSet(), effort).stream().limit(1).toList(), wanted);
+                climb(
+                        cluster,
+                        cluster.rungs.lines(new BitSet(), effort).stream()
+                                .limit(1)
+                                .toList(),
+                        wanted);
             }
             if (cluster.lemmas.equals(before)) {
                 byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.lines(home, effort), duties));
@@ -131,8 +136,7 @@ final class SafetyProofs {
         Cover cover = builder.build();
         Map<SafetyQuery.Check, List<SafetyDuty>> byCheck = duties.stream()
                 .collect(groupingBy(
-                        duty -> requireNonNull(patterns.get(duty.subject()))
-                                .in(cover.modeOf(duty.mode())),
+                        duty -> requireNonNull(patterns.get(duty.subject())).in(cover.modeOf(duty.mode())),
                         LinkedHashMap::new,
                         toList()));
         List<List<SafetyDuty>> byIndex = List.copyOf(byCheck.values());

@@ -154,7 +154,8 @@ final class UnitedNet {
             for (int before = -1; before != firing.cardinality(); ) {
                 Interruption.poll();
                 before = firing.cardinality();
-                candidates.stream().filter(index -> !firing.get(index) && mayFire(index))
+                candidates.stream()
+                        .filter(index -> !firing.get(index) && mayFire(index))
                         .forEach(this::fire);
             }
         }

@@ -15,9 +15,6 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
-import org.reachline.model.StateFormula;
-import org.reachline.model.StateFormula.Fires;
-import org.reachline.model.StateFormula.Marking;
 import org.reachline.proof.cover.PathFormula;
 import org.reachline.proof.cover.PathQuery;
 import org.reachline.proof.cover.WaitQuery;
@@ -60,7 +57,8 @@ final class WaitProof {
         properties = family.properties().stream()
                 .filter(index -> cluster.modes.stream().anyMatch(claimOf(index).scope()::judges))
                 .toList();
-        reads = ClaimForms.readsOf(List.of(trigger.states(), trigger.steps(), response.states(), response.steps()), line, cluster.modes);
+        reads = ClaimForms.readsOf(
+                List.of(trigger.states(), trigger.steps(), response.states(), response.steps()), line, cluster.modes);
     }
 
     void prove(Effort effort, TimeProofs time) {

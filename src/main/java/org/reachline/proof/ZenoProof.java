@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import org.reachline.model.ordering.StrongParts;
 import org.reachline.proof.line.LineSwitch;
-import org.reachline.proof.line.Station;
 import org.reachline.proof.line.StationLine;
 
 /**
@@ -76,7 +75,8 @@ final class ZenoProof {
         BitSet recurring = net.recurring(net.undelayed(), unknown);
         return recurring.isEmpty()
                 || (stations.stream()
-                                .noneMatch(places -> net.afterStartOf(places, recurring).mayChange(places))
+                                .noneMatch(places ->
+                                        net.afterStartOf(places, recurring).mayChange(places))
                         && net.recurring(recurring, new BitSet()).isEmpty());
     }
 }

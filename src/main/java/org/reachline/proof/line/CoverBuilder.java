@@ -163,7 +163,11 @@ public final class CoverBuilder {
                         && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
         CoverNet net = new CoverNet(
-                line.model().rules(), places.tokenLimits(generous), List.copyOf(alike.keySet()), entries, switchesOf(modeOf));
+                line.model().rules(),
+                places.tokenLimits(generous),
+                List.copyOf(alike.keySet()),
+                entries,
+                switchesOf(modeOf));
         return new Cover(net, modeOf, ports);
     }
 

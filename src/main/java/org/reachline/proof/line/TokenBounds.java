@@ -55,8 +55,8 @@ public final class TokenBounds {
         for (int place = 0; place < places; place++) {
             int group = joined.leastWith(place);
             bounded.set(place, !growingGroups.get(group) && mostInGroup[group] <= Integer.MAX_VALUE);
-            limits[place] = Math.clamp(
-                    bounded.get(place) ? mostInGroup[group] : NAMED_NUMBERS * named, 0, Integer.MAX_VALUE);
+            limits[place] =
+                    Math.clamp(bounded.get(place) ? mostInGroup[group] : NAMED_NUMBERS * named, 0, Integer.MAX_VALUE);
         }
     }
 
@@ -71,7 +71,11 @@ public final class TokenBounds {
             }
             largest = Math.max(
                     largest,
-                    transition.tests().mapToInt(Transition.Test::threshold).max().orElse(0));
+                    transition
+                            .tests()
+                            .mapToInt(Transition.Test::threshold)
+                            .max()
+                            .orElse(0));
         }
         return largest;
     }

@@ -18,7 +18,7 @@ Nothing here was timed. The figures for cold starts are the review's, from a scr
 | As in 0.6.0: all members must answer | 30, 0 | | Kept as the rule for a founding |
 | Plain Raft with ids for disks, and writes to every live member | 57, 6 | About 3,200 fewer, by estimate | Not built. Six denials are six too many. |
 | A restore draws a new id by itself, at the founding | As 0.6.0 | | Not built. A backup that starts by mistake would then replace the healthy catalog, or stand beside it under one connection file. |
-| **Only `catalog recover` draws an id, and a restore needs it** | As 0.6.0 | About 150 more | Built |
+| **Only `catalog recover` draws an id, and a restore needs it** | As 0.6.0 | About 200 more | Built |
 
 The 3,200 lines were not deleted. Of the review's list, 1,356 are the founding, the notes in memory and the witness of an only member. They are what stalls in the six cases, so they stay.
 Another 1,133 move a leftover copy to the leader. Without them an operator would have to import by hand, and every power cut leaves such copies. What went is the choice between endings,
@@ -59,7 +59,16 @@ One outdated folder in a change of secret now needs the operator. A job that was
 - A new catalog that was copied over a used one was first found in the node's constructor. That read a file, so a disk whose reads hang held up the node's start, and `RecoveryDiskTest` hung. The supervisor finds it now.
 - Ending all of an owner's tokens at every imported revocation seemed the safe rule. `TokensTest` has the common case against it: a token is made anew after a restore, and then the later disk is merged.
 - The copies of 0.3.0 were first compared after the founder's other filters. A foreign list of one member then filtered the cluster's own copies out, and served.
+- A member whose disk was full could not seed a group, so its only copy was imported and deleted. It then counted as an empty disk, and the loss of one other disk stalled the catalog. `CatalogHistoryTest` met that with seed 14.
+  A member now keeps its last marked copy until it has caught up, and `AbandonedCopyTest` fails without that.
 - Jackson stored a method named `isBeingRecovered` as a field, which no label could read back.
+
+## What was run
+
+- Each of the six releases made a cluster of three on real processes, which this build then took over: in place, and from folders copied with `cp -a`. All results were there, and a later cold start needed no operator. Tokens of 0.5.0 and 0.6.0 worked in place, and ended with a copy.
+- On real processes, a sole survivor was recovered, and its former members then served without it. A command with the rewritten file was refused by them. Once both sides ran, one catalog held the jobs of both.
+- `CatalogHistoryTest` with seeds 11 to 16, on a machine with two processes for each core: 34 of 36 passed. One failure is the stall above. **The other is not explained:** with seed 11 and notes in memory, the catalog did not serve all jobs within the 30 s after the last fault.
+  The logs of four histories were mixed, and show no refusal for most of that time. A lost call for a copy's values waits just 30 s, as it did in 0.6.0, which would fit. The same steps passed in 11 further runs, and so did 23 other histories of promised faults after the fix.
 
 ## Tests whose expectation changed
 
@@ -76,4 +85,12 @@ A model other than their author has yet to check these.
 | `RestoredCatalogTest`, a new catalog over a used one | Open: the node should refuse to start | It starts, answers no call of the catalog, and names the cause |
 | `RepeatedChangeTest`, `RestoredCatalogTest`, `ResumptionTest` | A file shows a recovery by its members | It shows it by its id |
 
-Of the scripts on real processes that came with earlier bugs, those that restore a backup or empty two of three disks now wait for `catalog recover` in their set-up. The tests above stand in for them.
+Eight scripts on real processes that came with earlier bugs restore a backup or empty two disks of three, and now wait in their set-up. All eight passed with `catalog recover` added there. `ops-merged-result-expires-with-older-job`
+then also needed a retention of 120 s for its 45, since the recovery took the time that it allows.
+
+| Script | Stands in for it here |
+|---|---|
+| `operator-K7-form-after-lost-disk` | `GuardTest`, a wiped disk; `RestoredCatalogTest`, most members copied or empty |
+| `operator-later-disk-after-restore`, `operator-restore-then-older-disk`, `ops-merge-moves-catalog-out-of-reach` | `RestoredCatalogTest`, a disk of the lost history |
+| `ops-merge-deletes-copy-with-only-spare`, `ops-merge-ignores-spare-snapshot` | `DamagedLeftoverTest` |
+| `ops-merged-jobs-listed-as-newest`, `ops-merged-result-expires-with-older-job` | `LeftoverImporterTest`, on the order of jobs and on their expiry |

@@ -231,12 +231,23 @@ final class LocalCopyManager {
 
     /** Tells whether this node still has the very files in which it last acknowledged writes, and not a backup or an empty disk. */
     boolean hasOriginal() throws IOException {
+        return !originals().isEmpty();
+    }
+
+    /** Tells whether a member has only this copy to show that its disk is its own. It keeps that until it has caught up, or else a power cut would stall the catalog. */
+    boolean isOnlyOriginalOfMember(HeldCopy held) throws IOException {
+        return seat.roster().filter(roster -> roster.group().contains(self)).isPresent()
+                && originals().equals(List.of(held));
+    }
+
+    private List<HeldCopy> originals() throws IOException {
+        List<HeldCopy> found = new ArrayList<>();
         for (HeldCopy held : own()) {
             if (folder.marks().vouchFor(held.copy())) {
-                return true;
+                found.add(held);
             }
         }
-        return false;
+        return found;
     }
 
     /** Stands for the writes that this member has noted, if its disk has gone back. They count like those of a damaged copy. */
@@ -352,7 +363,8 @@ final class LocalCopyManager {
         for (HeldCopy held : leftovers()) {
             if (isSurelyOwn(held)
                     && held.label().group().equals(group)
-                    && !held.copy().isMixed()) {
+                    && !held.copy().isMixed()
+                    && !isOnlyOriginalOfMember(held)) {
                 folder.delete(held.copy());
             }
         }

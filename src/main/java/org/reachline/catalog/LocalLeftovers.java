@@ -91,6 +91,12 @@ final class LocalLeftovers implements LeftoverCopies {
     }
 
     @Override
+    public boolean isStillNeeded(Copy copy) throws IOException {
+        Optional<HeldCopy> held = find(copy);
+        return held.isPresent() && copies.isOnlyOriginalOfMember(held.get());
+    }
+
+    @Override
     public void release(Copy copy, String name) throws IOException {
         Optional<HeldCopy> held = find(copy).filter(readWhole::contains);
         if (held.isPresent()) {

@@ -6,9 +6,13 @@ import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,5 +58,31 @@ class AbandonedCopyTest {
         leftovers.release(copy, "name");
 
         assertThat(folder.current()).hasSize(nextTryComesFirst ? 1 : 0).hasSameSizeAs(folder.shelved());
+    }
+
+    /** The member cannot seed the new group, so its old copy is a leftover that the leader merges. */
+    @Test
+    void aMemberWithAFullDiskKeepsItsOnlyCopySoThatAnotherDiskMayStillBeLost(@TempDir Path root) throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            group.awaitNoLeftovers(group.names);
+            group.stop("b");
+            group.put("job", "kept");
+            group.stop(group.names);
+            disks.fail(List.of("b"), Set.of(FaultyDisks.Operation.WRITE), 1);
+            group.start(group.names);
+            group.put("late", "kept");
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+
+            group.stop(group.names);
+            disks.mend();
+            group.wipe("a");
+            group.start(group.names);
+
+            assertThat(group.get("late")).isEqualTo("kept");
+            group.awaitNoLeftovers(group.names);
+        }
     }
 }

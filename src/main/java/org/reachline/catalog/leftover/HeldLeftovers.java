@@ -75,6 +75,10 @@ final class HeldLeftovers {
     synchronized LeftoverCall.Offer release(String handle) throws IOException {
         Copy copy = copyOf(handle);
         try {
+            if (copies.isStillNeeded(copy)) {
+                // It stays on offer, so the leader releases it again.
+                return offer();
+            }
             copies.release(copy, handle);
         } catch (IOException e) {
             return retain(handle, Leftover.State.STUCK, "it is merged, but cannot be deleted: " + e);

@@ -30,6 +30,9 @@ public interface LeftoverCopies {
     /** Mends a copy's snapshot, and returns that with all entries of the log that can be read, committed or not. */
     Table open(Copy copy) throws IOException;
 
+    /** Tells whether this node needs a copy for now, whatever the catalog has taken from it. */
+    boolean isStillNeeded(Copy copy) throws IOException;
+
     /** Deletes a copy whose contents are all in the catalog, unless it must be kept for another reason. If it is retired, it gets the name. */
     void release(Copy copy, String name) throws IOException;
 

@@ -197,6 +197,11 @@ class LeftoverExchangeTest {
     private LeftoverExchange start(Peer node, Map<Copy, Table> tables, Set<Peer> nodes) {
         LeftoverCopies copies = new LeftoverCopies() {
             @Override
+            public boolean isStillNeeded(Copy copy) {
+                return false;
+            }
+
+            @Override
             public Lineage lineage() {
                 return Lineage.FIRST;
             }

@@ -43,7 +43,7 @@ final class PlainResponses {
         this.graph = graph;
         this.claim = claim;
         triggered = claim.trigger() instanceof Fires ? Set.of() : satisfying.apply(claim.trigger());
-        answered = claim.response() instanceof Fires ? Set.of() : satisfying.apply(claim.response());
+        answered = claim.endingStates().map(satisfying).orElse(Set.of());
         List<Arc> all = graph.states().stream()
                 .filter(state -> claim.scope().covers(state.configuration()))
                 .flatMap(state -> graph.ways(state).stream())
@@ -158,17 +158,17 @@ final class PlainResponses {
 
     private boolean answersItself(Arc trigger) {
         int configuration = trigger.source().configuration();
-        boolean isCycle = claim.response() instanceof Fires response
-                && Set.copyOf(response.transitions().get(configuration))
-                        .equals(Set.copyOf(
-                                ((Fires) claim.trigger()).transitions().get(configuration)));
-        return answers(trigger) && !isCycle;
+        Set<Integer> triggers =
+                Set.copyOf(((Fires) claim.trigger()).transitions().get(configuration));
+        boolean isCycle = claim.endingSteps()
+                .filter(response ->
+                        Set.copyOf(response.transitions().get(configuration)).equals(triggers))
+                .isPresent();
+        return isCycle ? answered.contains(trigger.target()) : answers(trigger);
     }
 
     private boolean answers(Arc arc) {
-        return claim.response() instanceof Fires steps
-                ? arc.fires(steps)
-                : !ends(arc) && answered.contains(arc.target());
+        return claim.endingSteps().filter(arc::fires).isPresent() || (!ends(arc) && answered.contains(arc.target()));
     }
 
     private boolean goesOn(Arc arc) {

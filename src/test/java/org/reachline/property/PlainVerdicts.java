@@ -140,8 +140,7 @@ public final class PlainVerdicts {
                 graph.where(
                         state -> marking.formulas().get(state.configuration()).holds(state.marking()));
             case StateFormula.Fires fires -> graph.where(state -> graph.canFire(state, fires));
-            case StateFormula.FiresUnless _ ->
-                throw new IllegalArgumentException("the oracle judges waits with an excuse");
+            case StateFormula.FiresUnless _ -> throw new IllegalArgumentException("an excuse is no part of a formula");
             case StateFormula.Deadlock _ ->
                 graph.where(state -> seen(state).findAny().isEmpty());
             case StateFormula.Not not -> graph.where(Predicate.not(satisfying(not.operand())::contains));

@@ -67,5 +67,14 @@ The warning `answers_itself` is given if one transition is on both sides. A resp
 | The factory, 40 modes and 108 switches | 1,906 lines, by a script | 346 lines, and two of the library's modules |
 | A further oven | 18 lines, and every switch | One constant |
 | Its small size in tenths | 1,133,164 states, 4,037,054 edges | The same, in each mode and with each time |
+| Its medium size in tenths | 206,442,744 states | The same, and all edges, verdicts and times |
+| Reading the 1,906 lines, warm, in three alternating runs on a busy machine | 50, 45 and 65 ms | 72, 61 and 60 ms. The 346 lines take 56 ms. |
+
+The medium size first gave one other value: `fed` took 356 where the generator's took 401. The example's excuse ranged over all ovens in service, also those that cannot jam.
+So its text changed with an outage, and that switch ended the wait. That is by the manual, which now lists it as a trap.
+
+Two faults came from giving each size of a module its own name. `keep all` dropped an instance whose size changed, without the finding that other arguments get.
+And the gate said that a module's properties were gone when it only grew. Both now go by the declared name.
 
 The oracle had only written text. It now has a reader of its own, from the manual's grammar, and draws texts with the new forms. The same model wrote both readers, so they may share a misreading of intent.
+810 such texts were drawn for exploration, composition and the default, and 150 each for zones and for verdicts alone. None differed. Composition declined a few.

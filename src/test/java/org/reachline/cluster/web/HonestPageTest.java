@@ -97,6 +97,25 @@ class HonestPageTest {
     }
 
     @Test
+    void timesAreShownInTheModelsUnit() {
+        add("job", Models.sources("""
+                unit 10ms
+                module Press { place up = 1, down  transition go : up[300ms, inf] -> down  transition back : down[1.2s, inf] -> up }
+                mode Air = Full
+                configuration Cell[Air] { instance press[1] : Press
+                  property quick : press[1].go leads to press[1].back within 1s
+                  property cycle : press[1].go leads to press[1].go after 0 }
+                """));
+
+        open("");
+        find(".matrix .name").click();
+        assertThat(find("#ending").getText()).contains("the limit is 1000ms");
+        assertThat(find("body").getText())
+                .contains(
+                        "value 1,500ms, least 1,500ms", "(value 1,200ms)", "t = 300ms", "time 1,500ms, in Cell[Full]");
+    }
+
+    @Test
     void noConfigurationHasATickIfAPropertyOfTheWholeModelFails() {
         add("job", Sources.collect(Path.of("examples/cell/cycle.tnces")));
 

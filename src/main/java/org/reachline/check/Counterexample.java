@@ -2,10 +2,15 @@ package org.reachline.check;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.Transition;
 import org.reachline.model.language.text.Allowance;
 
 /**
@@ -59,7 +64,29 @@ public record Counterexample(
     public record Entry(
             @JsonProperty("wait") long delay,
             @Nullable List<String> fire,
-            @JsonProperty("switch") @Nullable String switchName) {}
+            @JsonProperty("switch") @Nullable String switchName) {
+        /** Names a move from a state of a configuration. */
+        public static Entry of(Model model, int configuration, Move move) {
+            return switch (move) {
+                case Move.Fire(long delay, List<Integer> step) -> {
+                    List<Transition> transitions =
+                            model.configurations().get(configuration).transitions();
+                    String[] names = new String[step.size()];
+                    Arrays.setAll(
+                            names, index -> transitions.get(step.get(index)).name());
+                    Arrays.sort(names);
+                    yield new Entry(delay, List.of(names), null);
+                }
+                case Move.Reconfigure(long delay, int index) ->
+                    new Entry(delay, null, model.switches().get(index).name());
+            };
+        }
+
+        /** Returns the transitions that it fires, or the one switch. */
+        public List<String> names() {
+            return fire != null ? fire : Stream.ofNullable(switchName).toList();
+        }
+    }
 
     /** Whether the last state is one from which the line never moves by itself again, though it is no deadlock. */
     public boolean endsInStandstill() {

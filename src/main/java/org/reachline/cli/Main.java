@@ -18,6 +18,7 @@ import org.reachline.cli.option.DurationConverter;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
+import org.reachline.cli.simulation.SimulateCommand;
 import org.reachline.cluster.CredentialForms;
 import org.reachline.cluster.process.HeapWatch;
 import org.reachline.platform.concurrent.ThreadFailures;
@@ -44,6 +45,7 @@ public final class Main {
             StatusCommand.class,
             CancelCommand.class,
             QueryCommand.class,
+            SimulateCommand.class,
             ReplayCommand.class,
             ExportCommand.class,
             ClusterCommand.class,

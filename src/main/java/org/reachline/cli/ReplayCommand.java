@@ -1,27 +1,22 @@
 package org.reachline.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.report.Endings;
-import org.reachline.check.report.Json;
 import org.reachline.check.report.Markings;
 import org.reachline.check.report.Playback;
 import org.reachline.check.report.Printable;
 import org.reachline.check.report.PropertyReplay;
 import org.reachline.check.report.Step;
+import org.reachline.cli.checking.TraceInput;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
-import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -36,8 +31,6 @@ import picocli.CommandLine.Spec;
         description =
                 "Fire a trace with the plain interpreter and show each state. Exits with 1 if the trace does not hold, and with 3 if that cannot be told.")
 final class ReplayCommand implements Callable<Integer> {
-    private static final int LIMIT_MEBIBYTES = 256;
-
     @Spec
     private CommandSpec spec;
 
@@ -53,23 +46,20 @@ final class ReplayCommand implements Callable<Integer> {
     @Mixin
     private FormulaFile formulas;
 
-    /** The field by which the answer to a query differs from other traces. */
-    record Asked(@Nullable String formula) {}
-
-    private record TraceFile(Counterexample claim, @Nullable String query) {}
-
     @Override
     public Integer call() throws IOException {
         Sources sources = constants.addTo(formulas.addTo(Sources.collect(modelFile)));
-        TraceFile file = readTrace();
+        TraceInput file = TraceInput.read(traceFile);
         ParsedModel parsed = ModelReader.parse(file.query() == null ? sources : sources.withQuery(file.query()));
         Model model = parsed.model();
         Counterexample claim = file.claim();
+        if (claim == null) {
+            return replayRun(model, file);
+        }
         Playback.End end = new Playback(model).play(claim, step -> show(model, step));
         PropertyReplay shown = PropertyReplay.of(parsed, claim, end);
         if (shown.fault() != null) {
-            print("The trace does not hold: " + shown.fault());
-            return ExitCode.FOUND;
+            return refute(shown.fault());
         }
         if (!shown.confirmed()) {
             print(
@@ -83,24 +73,20 @@ final class ReplayCommand implements Callable<Integer> {
         return ExitCode.CLEAN;
     }
 
-    private TraceFile readTrace() throws IOException {
-        checkArgument(!Files.isDirectory(traceFile), "%s is a folder, not a trace", traceFile);
-        try (InputStream content = Files.newInputStream(traceFile)) {
-            byte[] json = content.readNBytes(LIMIT_MEBIBYTES << 20);
-            checkArgument(content.read() < 0, "it is larger than %s MiB", LIMIT_MEBIBYTES);
-            Counterexample claim = Json.read(json, Counterexample.class);
-            checkArgument(
-                    claim.kind() != null
-                            && (claim.configuration() != null || claim.traceLeftOut() != null)
-                            && claim.trace() != null
-                            && !claim.trace().contains(null),
-                    "it needs a kind, a configuration and a list of entries named trace");
-            boolean answersQuery = claim.concernsOwnProperty() && Property.QUERY.equals(claim.property());
-            return new TraceFile(
-                    claim, answersQuery ? Json.read(json, Asked.class).formula() : null);
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(traceFile + " is not a trace file: " + e.getMessage(), e);
+    private int replayRun(Model model, TraceInput run) {
+        Playback.End end = new Playback(model).follow(run.trace(), step -> show(model, step));
+        String last = model.configurations().get(end.state().configuration()).name();
+        if (end.fault() != null || !last.equals(run.configuration())) {
+            return refute(Objects.requireNonNullElse(
+                    end.fault(), "the trace ends in " + last + ", not in " + run.configuration()));
         }
+        print("The trace holds. It is a run of the model, and claims no fault.");
+        return ExitCode.CLEAN;
+    }
+
+    private int refute(String fault) {
+        print("The trace does not hold: " + fault);
+        return ExitCode.FOUND;
     }
 
     private void show(Model model, Step step) {

@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -20,6 +21,18 @@ public final class WalkPath {
     private final IntArrayList fired = new IntArrayList();
 
     private final IntArrayList ends = new IntArrayList();
+
+    /** Takes moves that lead on from the initial state of the model that is to be walked. */
+    public static WalkPath of(List<Move> moves) {
+        WalkPath path = new WalkPath();
+        for (Move move : moves) {
+            switch (move) {
+                case Move.Fire(long wait, List<Integer> step) -> path.addStep(wait, Ints.toArray(step), step.size());
+                case Move.Reconfigure(long wait, int index) -> path.addSwitch(wait, index);
+            }
+        }
+        return path;
+    }
 
     public int size() {
         return waits.size();

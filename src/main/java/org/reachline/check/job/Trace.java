@@ -2,15 +2,12 @@ package org.reachline.check.job;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
-import org.reachline.model.Switch;
-import org.reachline.model.Transition;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
 
@@ -41,24 +38,13 @@ record Trace(@Nullable Trace start, List<Counterexample.Entry> rest, long length
         long named = 0;
         int current = configuration;
         for (Move move : moves) {
-            switch (move) {
-                case Move.Fire(long delay, List<Integer> step) -> {
-                    List<Transition> transitions =
-                            model.configurations().get(current).transitions();
-                    String[] names = new String[step.size()];
-                    for (int index = 0; index < names.length; index++) {
-                        names[index] = transitions.get(step.get(index)).name();
-                        named += names[index].length();
-                    }
-                    Arrays.sort(names);
-                    entries.add(new Counterexample.Entry(delay, List.of(names), null));
-                }
-                case Move.Reconfigure(long delay, int index) -> {
-                    Switch change = model.switches().get(index);
-                    entries.add(new Counterexample.Entry(delay, null, change.name()));
-                    named += change.name().length();
-                    current = change.target();
-                }
+            Counterexample.Entry entry = Counterexample.Entry.of(model, current, move);
+            entries.add(entry);
+            for (String name : entry.names()) {
+                named += name.length();
+            }
+            if (move instanceof Move.Reconfigure change) {
+                current = model.switches().get(change.switchIndex()).target();
             }
         }
         return new Trace(this, entries, length + entries.size(), characters + named);

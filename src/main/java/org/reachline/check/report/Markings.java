@@ -12,10 +12,14 @@ public final class Markings {
 
     /** Lists the marked places, as {@code 2*buffer.part@3} for two tokens and a clock at 3. */
     public static List<String> describe(Model model, State state) {
+        return describe(model, state, InstanceFilter.ALL);
+    }
+
+    public static List<String> describe(Model model, State state, InstanceFilter filter) {
         List<Place> places = model.configurations().get(state.configuration()).places();
         List<String> marked = new ArrayList<>();
         for (int place = 0; place < places.size(); place++) {
-            if (state.marking()[place] > 0) {
+            if (state.marking()[place] > 0 && filter.test(places.get(place).name())) {
                 long clock = state.clocks()[place];
                 marked.add(tokens(state.marking()[place], places.get(place).name())
                         + (clock > 0 ? "@" + model.time(clock) : ""));
@@ -25,7 +29,7 @@ public final class Markings {
     }
 
     /** Writes a change as {@code +place} or {@code -2*place}. */
-    static String describe(Step.Change change) {
+    public static String describe(Step.Change change) {
         int gain = change.after() - change.before();
         return (gain > 0 ? "+" : "-") + tokens(Math.abs(gain), change.place());
     }

@@ -45,19 +45,28 @@ public final class Playback {
 
     /** Shows the initial state and each step to the viewer, until the trace ends or an entry is no edge. */
     public End play(Counterexample counterexample, Consumer<Step> viewer) {
+        if (counterexample.traceLeftOut() != null) {
+            return new End(follow(List.of(), viewer).state(), List.of(), counterexample.traceLeftOut());
+        }
+        End end = follow(counterexample.trace(), counterexample.concernsOwnProperty(), viewer);
+        return end.fault() != null ? end : new End(end.state(), end.moves(), disproof(counterexample, end.state()));
+    }
+
+    /** Does the same for a run that claims nothing. It may take a switch at any moment of a wait. */
+    public End follow(List<Counterexample.Entry> trace, Consumer<Step> viewer) {
+        return follow(trace, true, viewer);
+    }
+
+    private End follow(List<Counterexample.Entry> trace, boolean atAnyMoment, Consumer<Step> viewer) {
         Step step = new Step(0, 0, null, null, interpreter.initial());
         viewer.accept(step);
-        if (counterexample.traceLeftOut() != null) {
-            return new End(step.after(), List.of(), counterexample.traceLeftOut());
-        }
-        boolean own = counterexample.concernsOwnProperty();
         List<Move> moves = new ArrayList<>();
-        for (Counterexample.Entry entry : counterexample.trace()) {
+        for (Counterexample.Entry entry : trace) {
             State state = step.after();
             Optional<Move> named = move(entry, state);
             named.ifPresent(moves::add);
             Optional<State> next = named.flatMap(
-                    move -> own ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move));
+                    move -> atAnyMoment ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move));
             step = new Step(step.number() + 1, step.time() + entry.delay(), entry, state, next.orElse(state));
             if (next.isEmpty()) {
                 return new End(
@@ -68,7 +77,7 @@ public final class Playback {
             }
             viewer.accept(step);
         }
-        return new End(step.after(), moves, disproof(counterexample, step.after()));
+        return new End(step.after(), moves, null);
     }
 
     private Optional<Move> move(Counterexample.Entry entry, State state) {

@@ -13,7 +13,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** What a command writes into a file. Each kind is known by how it begins, and no model or other input begins like one. */
-enum OutputKind {
+public enum OutputKind {
     JUNIT("JUnit report", "(<\\?[^>]*>\\s*|(?><!--.*?-->)\\s*)*+<testsuites?[\\s/>]"),
     /** Other tools write the same headers, so the first edge or state counts too. A state's line may outlast the head. */
     GRAPH(
@@ -22,7 +22,7 @@ enum OutputKind {
                     + "|des \\(0, \\d+, \\d+\\)\\s+\\(\\d+, \"wait \\d+, (fire|switch) "
                     + "|digraph states \\{\\s+node \\[shape=box];\\s+0 \\[label=\"([^\\n]*, peripheries=2];|[^\\n]{200,}\\z)"),
     MARKINGS("table of markings", "state\tconfiguration\tmarking\\b"),
-    TRACE("counterexample", "\\{\\s*\"kind\"\\s*:\\s*\"(deadlock|invariant|property)\"");
+    TRACE("counterexample", "\\{\\s*\"kind\"\\s*:\\s*\"(deadlock|invariant|property|run)\"");
 
     private static final int HEAD_BYTES = 1024;
 

@@ -25,9 +25,12 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.report.Json;
+import org.reachline.check.report.SavedRun;
+import org.reachline.cli.checking.InputFiles;
+import org.reachline.cli.checking.Submitter;
 
 /** Writes counterexamples as files that {@code replay} reads, each under a name of its own, all inside one folder. */
-final class TraceFolder {
+public final class TraceFolder {
     /** Three parts of this many characters stay within the 255 bytes of a file name. */
     private static final int PART_CHARACTERS = 70;
 
@@ -35,7 +38,7 @@ final class TraceFolder {
     private static final int END_BYTES = (PART_CHARACTERS - DIGEST_CHARACTERS - 2) / 2;
 
     private static final Pattern NAME =
-            Pattern.compile("[^./]+\\.[^./]+\\.(deadlock|(invariant|property)-[^./]*)(\\.\\d+)?\\.json");
+            Pattern.compile("[^./]+\\.[^./]+\\.(deadlock|(invariant|property|run)-[^./]*)(\\.\\d+)?\\.json");
 
     private final Path folder;
     private final UnaryOperator<String> ownerOfJob;
@@ -52,33 +55,60 @@ final class TraceFolder {
     record Trace(String stem, Spool.Text json) {}
 
     static Traces tracesOf(Result result, Spool spool) {
-        String model = result.model().replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
         List<Trace> all = new ArrayList<>();
         for (Counterexample found : Findings.counterexamples(result)) {
-            if (found.traceLeftOut() != null) {
-                continue;
+            if (found.traceLeftOut() == null) {
+                all.add(new Trace(stem(result.model(), found), spool.keep(Json.write(found))));
             }
-            String finding = switch (found.kind()) {
-                case DEADLOCK -> "deadlock";
-                case INVARIANT -> "invariant-" + found.invariant();
-                case PROPERTY -> "property-" + found.property();
-            };
-            String stem = part(model) + "." + part(Objects.requireNonNullElse(found.judgedIn(), found.configuration()))
-                    + "." + part(finding);
-            all.add(new Trace(stem, spool.keep(Json.write(found))));
         }
         return new Traces(result.model(), result.job(), all);
     }
 
+    /** Opens a folder for the traces of this command's user. */
+    public static TraceFolder open(Path folder, InputFiles inputs) throws IOException {
+        new OutputPlan(inputs).addFolder("--traces", folder, TraceFolder::mayWrite);
+        return new TraceFolder(folder, _ -> Submitter.user());
+    }
+
+    /** Returns the file that it has written. */
+    public Path write(String model, Counterexample found) throws IOException {
+        return write(stem(model, found), originOf(model, ""), Json.write(found));
+    }
+
+    public Path write(String model, SavedRun run, long seed) throws IOException {
+        return write(
+                stem(model, run.configuration(), "run-" + Long.toUnsignedString(seed)),
+                originOf(model, ""),
+                Json.write(run));
+    }
+
     void write(Traces traces) throws IOException {
-        Supplier<String> origin = Suppliers.memoize(() -> originOf(traces));
+        Supplier<String> origin = Suppliers.memoize(() -> originOf(traces.model(), traces.job()));
         for (Trace trace : traces.all()) {
-            String json = trace.json().take();
-            String name = trace.stem();
-            for (int copy = 2; !tryToWrite(name, origin.get(), json); copy++) {
-                name = trace.stem() + "." + copy;
-            }
+            var _ = write(trace.stem(), origin.get(), trace.json().take());
         }
+    }
+
+    private Path write(String stem, String origin, String json) throws IOException {
+        String name = stem;
+        for (int copy = 2; !tryToWrite(name, origin, json); copy++) {
+            name = stem + "." + copy;
+        }
+        return folder.resolve(name + ".json");
+    }
+
+    private static String stem(String model, Counterexample found) {
+        String finding = switch (found.kind()) {
+            case DEADLOCK -> "deadlock";
+            case INVARIANT -> "invariant-" + found.invariant();
+            case PROPERTY -> "property-" + found.property();
+        };
+        return stem(model, Objects.requireNonNullElse(found.judgedIn(), found.configuration()), finding);
+    }
+
+    private static String stem(String model, String configuration, String finding) {
+        return part(model.replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "")) + "." + part(configuration) + "."
+                + part(finding);
     }
 
     /** Whether a counterexample could get this path within the folder. */
@@ -87,8 +117,8 @@ final class TraceFolder {
     }
 
     /** Tells a model from its namesakes of other owners and in other folders. It stays the same if model and traces move together. */
-    private String originOf(Traces traces) {
-        String model = traces.model();
+    private String originOf(String name, String job) {
+        String model = name;
         try {
             model = Path.of(folder.toString())
                     .toAbsolutePath()
@@ -98,7 +128,7 @@ final class TraceFolder {
         } catch (InvalidPathException _) {
             // The API takes any text as a model's name.
         }
-        return ownerOfJob.apply(traces.job()) + "\n" + model;
+        return ownerOfJob.apply(job) + "\n" + model;
     }
 
     private boolean tryToWrite(String name, String origin, String json) throws IOException {

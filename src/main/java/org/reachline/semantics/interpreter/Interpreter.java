@@ -1,9 +1,13 @@
 package org.reachline.semantics.interpreter;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -110,6 +114,40 @@ public final class Interpreter {
             found = anyEdge(state, WaitChoice.multiplesOf(stride), wanted);
         }
         return found;
+    }
+
+    /**
+     * Returns up to so many steps and switches of a state, each with the waits after which it can be taken. A switch can be
+     * {@link #followAtAnyMoment taken at any moment}. If the limit is reached, a step may have later moments too.
+     */
+    public List<Choice> choices(State state, int limit) {
+        long lastMoment = lastMoment(state);
+        NavigableSet<Long> bounds = bounds(state);
+        bounds.add(lastMoment + 1);
+        List<Choice> switches = switchesFrom.get(state.configuration()).stream()
+                .filter(index -> isOpen(state, index))
+                .limit(limit)
+                .map(index -> new Choice(new Move.Reconfigure(0, index), lastMoment))
+                .toList();
+        List<Choice> choices = new ArrayList<>();
+        Map<Move, Integer> positions = new HashMap<>();
+        anyStep(state, _ -> true, WaitChoice.among(bounds), lastMoment, edge -> {
+            Move step = edge.move();
+            // The steps change only at the bounds.
+            long latest = requireNonNull(bounds.higher(step.delay())) - 1;
+            Integer known = positions.get(step.withDelay(0));
+            if (known != null && choices.get(known).latest() == step.delay() - 1) {
+                choices.set(known, new Choice(choices.get(known).earliest(), latest));
+            } else if (choices.size() + switches.size() < limit) {
+                positions.put(step.withDelay(0), choices.size());
+                choices.add(new Choice(step, latest));
+            } else {
+                return true;
+            }
+            return false;
+        });
+        choices.addAll(switches);
+        return choices;
     }
 
     /** Shows the edges of a state that are switches to a test, until it accepts one. */

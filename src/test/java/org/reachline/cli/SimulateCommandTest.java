@@ -1,0 +1,188 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.MoreCollectors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.Models;
+import org.reachline.testing.RandomClaims;
+
+class SimulateCommandTest {
+    private static final String DRILL = """
+            unit 1ms
+            module Drill {
+              output event done = rise
+              place up = 1, down, broken
+              transition sink : up[100ms, 400ms] -> down
+              transition rise : down[2s, inf] -> up
+              anytime transition snap : down[500ms, 700ms] -> broken
+              invariant whole : not broken
+            }
+            module Counter {
+              input event tick
+              place even = 1, odd
+              transition count : even -> odd on tick
+              transition clear : odd -> even on tick
+            }
+            configuration Day { instance drill : Drill  instance counter : Counter  connect drill.done -> counter.tick }
+            configuration Night extends Day { }
+            initial Day
+            switch dusk : Day -> Night when drill.up keep counter
+            """;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void listsEachChoiceOnceWithAllItsMoments() throws IOException {
+        assertThat(simulate(DRILL, "list\n1 after latest\nlist").expect(0).out())
+                .containsPattern("1 +100ms..400ms +drill.sink\n +2 +0ms..400ms +switch dusk to Night")
+                .contains("Step 1, time 400ms: drill.sink  -drill.up +drill.down")
+                .containsPattern("1 +500ms..700ms +drill.snap\n +2 +2000ms +counter.count, drill.rise");
+    }
+
+    @Test
+    void aSavedRunLacksWhatWasUndoneAndReplays() throws IOException {
+        Path trace = folder.resolve("my run.json");
+        simulate(
+                        DRILL,
+                        "\uFEFFfire drill.sink after 0.25s\r\nfire drill.snap # oops\r\nundo\r\nfire drill.rise\r\nswitch Night after 30\r\nsave "
+                                + trace)
+                .expect(0);
+
+        assertThat(CommandRun.of("replay", model(), trace).expect(0).out())
+                .contains("Step 3, time 2280ms: switch dusk", "claims no fault")
+                .doesNotContain("snap");
+        assertThat(simulate(DRILL, "load " + trace + "\nundo\nstate counter")
+                        .expect(0)
+                        .out())
+                .endsWith("In Day after 2 steps, at time 2250ms: counter.odd\n");
+        Files.writeString(trace, Files.readString(trace).replace("250", "450"));
+        assertThat(CommandRun.of("replay", model(), trace).expect(1).out()).contains("entry 1 is not an edge");
+    }
+
+    @Test
+    void aRunThatEndsInAFindingIsSavedAsItsCounterexample() throws IOException {
+        Path trace = folder.resolve("snap.json");
+        assertThat(simulate(DRILL, "1\nfire drill.snap\nsave " + trace)
+                        .expect(1)
+                        .out())
+                .contains("Invariant drill.whole violated in Day", "Deadlock in Day");
+        assertThat(CommandRun.of("replay", model(), trace).expect(0).out())
+                .contains("The trace holds. Invariant drill.whole");
+    }
+
+    @Test
+    void aLostEventIsAFinding() throws IOException {
+        String deaf = DRILL.replace("input event", "input required event").replace("even = 1", "even");
+        assertThat(simulate(deaf, "1\nfire drill.rise").expect(1).out())
+                .contains("counter does not react to counter.tick");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            fire drill.sink after 50ms  | only after 100ms..400ms
+            fire drill.sink after 100.5ms | a multiple of 1ms
+            fire drill.rise             | no step fires drill.rise
+            fire drill.sunk             | 'drill.sink'
+            switch dawn                 | no switch dawn
+            7                           | no choice 7, of 2
+            undo                        | only 0 steps
+            walk many                   | a number of steps
+            walk 999999                 | at most 250,000 steps
+            state dril                  | no instance 'dril'
+            load nowhere.json           | nowhere.json
+            jump                        | is no command
+            """)
+    void aWrongLineEndsAScriptAndIsNamed(String line, String cause) throws IOException {
+        assertThat(simulate(DRILL, "list\n" + line + "\nsave " + folder.resolve("late.json"))
+                        .expect(2)
+                        .err())
+                .contains("script.txt:2", cause);
+        assertThat(folder.resolve("late.json")).doesNotExist();
+    }
+
+    @Test
+    void savingNeverReplacesTheModel() throws IOException {
+        simulate(DRILL, "save " + model()).expect(2);
+        assertThat(model()).hasContent(DRILL);
+    }
+
+    @Test
+    void aSeedGivesOneRunWhoseTraceReplays() throws IOException {
+        Files.writeString(model(), DRILL.replace("-> broken", "-> up"));
+        Set<String> runs = new HashSet<>();
+        for (int seed = 0; seed < 5; seed++) {
+            Path traces = folder.resolve("traces" + seed);
+            Object[] command = {"simulate", model(), "--seed", seed, "--steps", 40, "--traces", traces};
+            String out = CommandRun.of(command).expect(0).out();
+            assertThat(CommandRun.of(command).out()).isEqualTo(out);
+            try (Stream<Path> files = Files.list(traces)) {
+                runs.add(CommandRun.of("replay", model(), files.collect(MoreCollectors.onlyElement()))
+                        .expect(0)
+                        .out());
+            }
+        }
+        assertThat(runs).hasSize(5).allMatch(shown -> shown.contains("Step 40,") && !shown.contains("Step 41,"));
+    }
+
+    @Test
+    void aWalkStopsAtItsFirstFinding() throws IOException {
+        Files.writeString(model(), Models.PUSHER);
+        assertThat(CommandRun.of("simulate", model(), "--steps", "1e5", "--traces", folder)
+                        .expect(1)
+                        .out())
+                .contains("Deadlock in Slow");
+    }
+
+    @Test
+    void theChoicesOfRandomModelsAreJustTheirSteps() {
+        for (long seed = 0; seed < 150; seed++) {
+            Interpreter interpreter = new Interpreter(RandomClaims.task(seed).model());
+            SplittableRandom random = new SplittableRandom(seed);
+            State state = interpreter.initial();
+            for (int step = 0; step < 20 && !interpreter.isDeadlock(state); step++) {
+                List<Edge> edges = interpreter.edges(state);
+                assertThat(interpreter.choices(state, Integer.MAX_VALUE).stream()
+                                .flatMap(choice -> LongStream.rangeClosed(
+                                                choice.earliest().delay(), choice.latest())
+                                        .mapToObj(choice.earliest()::withDelay))
+                                .filter(Move.Fire.class::isInstance))
+                        .as("seed %s", seed)
+                        .containsExactlyInAnyOrderElementsOf(edges.stream()
+                                .map(Edge::move)
+                                .filter(Move.Fire.class::isInstance)
+                                .toList());
+                state = edges.get(random.nextInt(edges.size())).target();
+            }
+        }
+    }
+
+    private Path model() {
+        return folder.resolve("drill.tnces");
+    }
+
+    private CommandRun simulate(String model, String script) throws IOException {
+        return CommandRun.of(
+                "simulate",
+                Files.writeString(model(), model),
+                "--script",
+                Files.writeString(folder.resolve("script.txt"), script));
+    }
+}

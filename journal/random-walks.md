@@ -73,3 +73,17 @@ None of these gives a wrong answer: the question stays open.
 - A walk takes a switch only at the moments of its edges. A wait that is long only because a switch that keeps no running clock comes late is not met.
 - Of a step with very many completions, only the first 1,024 can be drawn.
 - One bug can fail over 400 verdicts. Their traces together then pass a result's limit, and the last ones are left out.
+
+## An independent test
+
+A model that had not written the walks tried to make them report something false, and could not. It wrote a generator of model texts of its own, with local properties
+that are carried over switches or cut by them, `t leads to t`, `after`, `fair` and `rare`, urgent switches, switches that change intervals, planned ends, required events,
+`firing concurrent` and `timing earliest`. Each model got 8,000 moves. What the walks posted was worded as a `decided` result, and held against the same build's count without any decider.
+
+| Input | Failures reported | Compared |
+|---|---|---|
+| 428 generated models | 2,226 | All are the count's too, and all traces replay and are confirmed. None of 1,096 longest times was above its `value`, and none was below a `least`. |
+| 60 of them with all times multiplied by 9e7 | 285 | No count ends there. The board accepted each trace, and each plays by name. |
+| 96 PNML nets and formula files | 129 | The same as the first row, but for five inputs whose count did not end |
+
+It ran in one process, and not through the command line or a cluster. With the long times, confirming the traces of a single model took over 30 s, since `replay` lists states for some seconds for each.

@@ -8,15 +8,17 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.LeftOut;
 import org.reachline.model.task.Progress;
 import org.reachline.semantics.warning.Warning;
 
-/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. It holds no map, so that it can be turned from CBOR into JSON without being decoded. */
+/** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. Its only map is {@code constants}, so that it can be turned from CBOR into JSON without being decoded. */
 @JsonTypeInfo(
         use = JsonTypeInfo.Id.NAME,
         include = JsonTypeInfo.As.EXISTING_PROPERTY,
@@ -33,7 +35,7 @@ import org.reachline.semantics.warning.Warning;
             value = Result.Unanswered.class,
             names = {"invalid", "refused", "failed", "cancelled"})
 })
-@JsonPropertyOrder({"model", "job", "status"})
+@JsonPropertyOrder({"model", "job", "status", "constants"})
 public sealed interface Result {
     String model();
 
@@ -47,6 +49,51 @@ public sealed interface Result {
         return null;
     }
 
+    /** Returns the values that were set for the model's constants, by name. */
+    default Map<String, Integer> constants() {
+        return Map.of();
+    }
+
+    /** Returns the same result, labelled with those values. One that is pending stays as it is. */
+    default Result withConstants(Map<String, Integer> values) {
+        return switch (this) {
+            case Complete it ->
+                new Complete(
+                        it.model,
+                        it.job,
+                        it.states,
+                        it.edges,
+                        it.deadlock,
+                        it.configurations,
+                        it.properties,
+                        it.undecided,
+                        it.warnings,
+                        it.work,
+                        it.against,
+                        values,
+                        it.leftOut);
+            case Decided it ->
+                new Decided(
+                        it.model,
+                        it.job,
+                        it.deadlock,
+                        it.configurations,
+                        it.properties,
+                        it.undecided,
+                        it.warnings,
+                        it.unjudgedWarnings,
+                        it.work,
+                        it.error,
+                        it.against,
+                        values,
+                        it.leftOut);
+            case Stopped it -> new Stopped(it.model, it.job, it.counterexample, it.work, it.against, values);
+            case Unanswered it ->
+                new Unanswered(it.model, it.job, it.status, it.error, it.counterexamples, it.against, values);
+            case Pending it -> it;
+        };
+    }
+
     /** A result that gives a verdict on each requirement, or lists it as undecided. */
     sealed interface Judged extends Result {
         List<? extends ConfigurationVerdict> configurations();
@@ -58,6 +105,13 @@ public sealed interface Result {
         List<Warning> warnings();
 
         JobWork work();
+
+        /** Is null unless the check was confined by {@code --only}. */
+        @Nullable
+        LeftOut leftOut();
+
+        /** Returns the same result, which says what it leaves out, and lacks the configurations in which nothing is judged. */
+        Judged leavingOut(LeftOut left);
 
         /** Returns the same result with other properties, other things undecided, and another comparison. */
         Judged with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison);
@@ -93,6 +147,11 @@ public sealed interface Result {
         }
     }
 
+    private static <T extends ConfigurationVerdict> List<T> judgedAmong(List<T> rows, LeftOut left) {
+        Set<String> unjudged = Set.copyOf(left.configurations());
+        return rows.stream().filter(row -> !unjudged.contains(row.name())).toList();
+    }
+
     /**
      * The verdict on the whole state graph.
      *
@@ -114,9 +173,43 @@ public sealed interface Result {
             JobWork work,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            RevisionComparison against)
+            RevisionComparison against,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            LeftOut leftOut)
             implements Judged {
+        public Complete(
+                String model,
+                String job,
+                BigInteger states,
+                @Nullable BigInteger edges,
+                boolean deadlock,
+                List<ConfigurationResult> configurations,
+                List<PropertyResult> properties,
+                List<Undecided> undecided,
+                List<Warning> warnings,
+                JobWork work,
+                @Nullable RevisionComparison against) {
+            this(
+                    model,
+                    job,
+                    states,
+                    edges,
+                    deadlock,
+                    configurations,
+                    properties,
+                    undecided,
+                    warnings,
+                    work,
+                    against,
+                    Map.of(),
+                    null);
+        }
+
         public Complete {
+            constants = Objects.requireNonNullElse(constants, Map.of());
             properties = Objects.requireNonNullElse(properties, List.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());
         }
@@ -130,7 +223,54 @@ public sealed interface Result {
         public Complete with(
                 List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison) {
             return new Complete(
-                    model, job, states, edges, deadlock, configurations, judged, open, warnings, work, comparison);
+                    model,
+                    job,
+                    states,
+                    edges,
+                    deadlock,
+                    configurations,
+                    judged,
+                    open,
+                    warnings,
+                    work,
+                    comparison,
+                    constants,
+                    leftOut);
+        }
+
+        public Complete withConfigurations(List<ConfigurationResult> others) {
+            return new Complete(
+                    model,
+                    job,
+                    states,
+                    edges,
+                    deadlock,
+                    others,
+                    properties,
+                    undecided,
+                    warnings,
+                    work,
+                    against,
+                    constants,
+                    leftOut);
+        }
+
+        @Override
+        public Complete leavingOut(LeftOut left) {
+            return new Complete(
+                    model,
+                    job,
+                    states,
+                    edges,
+                    deadlock,
+                    judgedAmong(configurations, left),
+                    properties,
+                    undecided,
+                    warnings,
+                    work,
+                    against,
+                    constants,
+                    left);
         }
 
         /** Returns the same result, which says that the graph it was to keep is missing. */
@@ -150,7 +290,9 @@ public sealed interface Result {
                     undecided,
                     warnings,
                     other,
-                    against);
+                    against,
+                    constants,
+                    leftOut);
         }
     }
 
@@ -178,9 +320,43 @@ public sealed interface Result {
             String error,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            RevisionComparison against)
+            RevisionComparison against,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            LeftOut leftOut)
             implements Judged {
+        public Decided(
+                String model,
+                String job,
+                @Nullable Boolean deadlock,
+                List<DecidedConfiguration> configurations,
+                List<PropertyResult> properties,
+                List<Undecided> undecided,
+                List<Warning> warnings,
+                List<String> unjudgedWarnings,
+                JobWork work,
+                @Nullable String error,
+                @Nullable RevisionComparison against) {
+            this(
+                    model,
+                    job,
+                    deadlock,
+                    configurations,
+                    properties,
+                    undecided,
+                    warnings,
+                    unjudgedWarnings,
+                    work,
+                    error,
+                    against,
+                    Map.of(),
+                    null);
+        }
+
         public Decided {
+            constants = Objects.requireNonNullElse(constants, Map.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());
         }
 
@@ -208,7 +384,27 @@ public sealed interface Result {
                     unjudgedWarnings,
                     work,
                     error,
-                    comparison);
+                    comparison,
+                    constants,
+                    leftOut);
+        }
+
+        @Override
+        public Decided leavingOut(LeftOut left) {
+            return new Decided(
+                    model,
+                    job,
+                    deadlock,
+                    judgedAmong(configurations, left),
+                    properties,
+                    undecided,
+                    warnings,
+                    unjudgedWarnings,
+                    work,
+                    error,
+                    against,
+                    constants,
+                    left);
         }
 
         public Decided withConfigurations(List<DecidedConfiguration> others) {
@@ -223,7 +419,9 @@ public sealed interface Result {
                     unjudgedWarnings,
                     work,
                     error,
-                    against);
+                    against,
+                    constants,
+                    leftOut);
         }
     }
 
@@ -236,8 +434,23 @@ public sealed interface Result {
             JobWork work,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            RevisionComparison against)
+            RevisionComparison against,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
             implements Result {
+        public Stopped {
+            constants = Objects.requireNonNullElse(constants, Map.of());
+        }
+
+        public Stopped(
+                String model,
+                String job,
+                Counterexample counterexample,
+                JobWork work,
+                @Nullable RevisionComparison against) {
+            this(model, job, counterexample, work, against, Map.of());
+        }
+
         public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
             this(model, job, counterexample, work, null);
         }
@@ -280,13 +493,26 @@ public sealed interface Result {
             List<Counterexample> counterexamples,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            RevisionComparison against)
+            RevisionComparison against,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
             implements Result {
+        public Unanswered(
+                String model,
+                String job,
+                Status status,
+                String error,
+                List<Counterexample> counterexamples,
+                @Nullable RevisionComparison against) {
+            this(model, job, status, error, counterexamples, against, Map.of());
+        }
+
         public Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples) {
             this(model, job, status, error, counterexamples, null);
         }
 
         public Unanswered {
+            constants = Objects.requireNonNullElse(constants, Map.of());
             counterexamples = Objects.requireNonNullElse(counterexamples, List.of());
         }
 

@@ -189,9 +189,11 @@ public record RevisionComparison(
     public Result addedTo(Result result) {
         return switch (result) {
             case Result.Judged it -> it.with(it.properties(), it.undecided(), this);
-            case Result.Stopped it -> new Result.Stopped(it.model(), it.job(), it.counterexample(), it.work(), this);
+            case Result.Stopped it ->
+                new Result.Stopped(it.model(), it.job(), it.counterexample(), it.work(), this, it.constants());
             case Result.Unanswered it ->
-                new Result.Unanswered(it.model(), it.job(), it.status(), it.error(), it.counterexamples(), this);
+                new Result.Unanswered(
+                        it.model(), it.job(), it.status(), it.error(), it.counterexamples(), this, it.constants());
             case Result.Pending it -> it;
         };
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.Revisions;
+import org.reachline.cli.checking.Variant;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.output.Reporting;
@@ -43,13 +44,20 @@ final class CheckCommand implements Callable<Integer> {
         reporting.begin(revisions.inputs().and(venue.connection()));
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
+        checkArgument(
+                !revisions.isConfined() || !reporting.newOnly(),
+                "--new-only vouches for every requirement, so it refuses --only");
         Sources old = revisions.old();
         checkArgument(old != null || !reporting.newOnly(), "--new-only needs --against");
         try (Checks checks = venue.open(options, old)) {
-            return reporting.report(
-                    spec.commandLine(),
-                    models,
-                    model -> checks.start(model.toString(), () -> revisions.complete(checks.collect(model))));
+            List<Variant> variants = revisions.variants(models, checks::collect);
+            if (revisions.sweeps()) {
+                reporting.asSweep(variants);
+            }
+            if (venue.connection().isGiven()) {
+                reporting.linkTo(venue.connection().read());
+            }
+            return reporting.report(spec.commandLine(), variants, variant -> variant.startOn(checks));
         }
     }
 }

@@ -11,6 +11,7 @@ import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
 import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Submitter;
+import org.reachline.cli.checking.Variant;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
@@ -51,10 +52,11 @@ final class SubmitCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
         Sources old = revisions.old();
+        List<Variant> variants = revisions.variants(models, Sources::collectUpToFault);
         try (ClusterClient client = connection.open();
                 Submitter submitter = new Submitter(client, options, old)) {
             List<CompletableFuture<Result>> receipts =
-                    models.stream().map(model -> submit(submitter, model)).toList();
+                    variants.stream().map(variant -> submit(submitter, variant)).toList();
             int exitCode = ExitCode.CLEAN;
             for (CompletableFuture<Result> receipt : receipts) {
                 exitCode = Math.max(exitCode, print(receipt.join()));
@@ -63,14 +65,11 @@ final class SubmitCommand implements Callable<Integer> {
         }
     }
 
-    private CompletableFuture<Result> submit(Submitter submitter, Path file) {
-        String model = file.toString();
+    private CompletableFuture<Result> submit(Submitter submitter, Variant variant) {
+        String model = variant.model().toString();
 
         return submitter
-                .submit(
-                        model,
-                        () -> revisions.complete(Sources.collectUpToFault(file)),
-                        submitted -> receipt(model, submitted))
+                .submit(model, variant.files(), submitted -> receipt(model, submitted))
                 .exceptionally(failure -> submitter.unsent(model, failure));
     }
 

@@ -82,7 +82,8 @@ public final class ModelQuestions {
 
     /** Whether the model says {@code allow deadlock} in a configuration. */
     public boolean isPlannedEnd(int configuration) {
-        return allows(Allowance.DEADLOCK, configuration);
+        return parsed.findingRules()
+                .isPlannedEnd(model().configurations().get(configuration).name());
     }
 
     /**
@@ -91,7 +92,7 @@ public final class ModelQuestions {
      */
     public boolean isRequired(Question question) {
         return switch (question) {
-            case Question.NoDeadlock(int configuration) -> !isPlannedEnd(configuration);
+            case Question.NoDeadlock(int configuration) -> !allows(Allowance.DEADLOCK, configuration);
             case Question.NeverTriggered _ -> denies(Allowance.VACUOUS_PROPERTY);
             case Question.NothingToKeep _ -> denies(Allowance.NOT_KEPT);
             case Question.NoSwitchOnlyState _ -> denies(Allowance.SWITCH_ONLY);

@@ -191,7 +191,7 @@ final class DecidedResult {
                 share == null ? null : share.edges(),
                 board.isOpen(new Question.NeverEntered(index)) ? null : Boolean.valueOf(!never),
                 isOpen(new Question.NoDeadlock(index)) ? null : Boolean.valueOf(deadlock),
-                deadlock && questions.isPlannedEnd(index),
+                deadlock && questions.allows(Allowance.DEADLOCK, index),
                 own.stream()
                         .flatMap(path -> Stream.ofNullable(path.invariant()))
                         .toList(),

@@ -11,6 +11,7 @@ import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
+import org.reachline.model.LeftOut;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
@@ -80,8 +81,13 @@ public final class LocalJob implements Job {
         var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(last -> {
             ranOutOfHeap = started.ranOutOfHeap();
-            var _ = runner.withoutRewiredModules(parsed, last).thenAccept(this::end);
+            var _ = runner.withoutRewiredModules(parsed, last).thenAccept(whole -> end(withLeftOut(whole, parsed)));
         });
+    }
+
+    private static Result withLeftOut(Result result, ParsedModel parsed) {
+        LeftOut left = parsed.findingRules().leftOut();
+        return left != null && result instanceof Result.Judged judged ? judged.leavingOut(left) : result;
     }
 
     /** What waits for the result goes on in this thread, and is not to be interrupted with the job's own work. */

@@ -26,7 +26,6 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.language.ParsedModel;
-import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
@@ -111,9 +110,7 @@ final class OpenFaults {
                 in(index -> index == doubt.configuration()),
                 in(index -> doubt.fault() == Claim.Fault.STANDSTILL
                         && parsed.findingRules()
-                                .allows(
-                                        Allowance.DEADLOCK,
-                                        model.configurations().get(index).name())));
+                                .isPlannedEnd(model.configurations().get(index).name())));
     }
 
     private StateFormula in(IntPredicate configurations) {

@@ -189,7 +189,7 @@ final class PlannedEnds {
     }
 
     private boolean isEnd(int configuration) {
-        return rules.allows(Allowance.DEADLOCK, nameOf(configuration));
+        return rules.isPlannedEnd(nameOf(configuration));
     }
 
     private boolean isJudged(int configuration) {

@@ -50,20 +50,9 @@ final class RewiredModules {
                 Set.copyOf(store.unseenModules(Maps.uniqueIndex(Set.copyOf(suspects.values()), Object::toString))
                         .values());
         store.putModules(unseen);
-        return new Result.Complete(
-                result.model(),
-                result.job(),
-                result.states(),
-                result.edges(),
-                result.deadlock(),
-                result.configurations().stream()
-                        .map(row -> withOnly(unseen, row))
-                        .toList(),
-                result.properties(),
-                result.undecided(),
-                result.warnings(),
-                result.work(),
-                result.against());
+        return result.withConfigurations(result.configurations().stream()
+                .map(row -> withOnly(unseen, row))
+                .toList());
     }
 
     private ConfigurationResult withOnly(Set<Long> unseen, ConfigurationResult row) {

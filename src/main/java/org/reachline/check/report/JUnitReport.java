@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
@@ -48,7 +49,11 @@ public final class JUnitReport {
     private final Suite suite;
     private final String job;
 
-    private JUnitReport(Suite suite, String job) {
+    /** The constants that were set, in words. */
+    private final String settings;
+
+    private JUnitReport(Suite suite, String job, String settings) {
+        this.settings = settings;
         this.job = job;
         this.suite = suite;
     }
@@ -96,14 +101,20 @@ public final class JUnitReport {
     public static final class Stored {
         private final String name;
         private final String job;
+        private final String settings;
         private final Multiset<Mark> marks;
         private final Supplier<Suite> suite;
 
         private Stored(JUnitReport report, Supplier<Suite> suite) {
             name = report.suite.name();
             job = report.job;
+            settings = report.settings;
             marks = report.suite.marks();
             this.suite = suite;
+        }
+
+        private String nameWithSettings() {
+            return settings.isEmpty() ? name : name + " (" + settings + ")";
         }
     }
 
@@ -113,6 +124,11 @@ public final class JUnitReport {
      * @param newOnly whether known findings do not count, as in the exit code
      */
     public static JUnitReport of(Result result, Supplier<Model> model, boolean newOnly) {
+        return of(result, model, newOnly, null);
+    }
+
+    /** Also gives the job's address in the web page, if it has one. */
+    public static JUnitReport of(Result result, Supplier<Model> model, boolean newOnly, @Nullable String link) {
         Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
         Suite suite = switch (result) {
             case Result.Judged judged ->
@@ -124,7 +140,8 @@ public final class JUnitReport {
                                         judged.properties().stream()
                                                 .map(property -> caseOf(property, result.against(), playback)),
                                         judged.undecided().stream().map(JUnitReport::caseOf),
-                                        failedCount(judged))
+                                        failedCount(judged),
+                                        leftOut(judged))
                                 .toList(),
                         judged.warnings().stream().map(Warning::toString).toList());
             case Result.Stopped stopped -> {
@@ -151,13 +168,21 @@ public final class JUnitReport {
             output.addAll(suite.output());
             suite = new Suite(suite.name(), suite.seconds(), cases, output);
         }
-        return new JUnitReport(suite, result.job());
+        List<String> output = Streams.concat(
+                        Stream.ofNullable(link).map(address -> "Job " + result.job() + ": " + address),
+                        VerdictText.conditions(result).stream(),
+                        suite.output().stream())
+                .toList();
+        return new JUnitReport(
+                new Suite(suite.name(), suite.seconds(), suite.cases(), output),
+                result.job(),
+                Wording.settings(result.constants()));
     }
 
     /** Returns the suite of a model of which a command has no result to show. */
     public static JUnitReport ofError(String model, String job, String error) {
         return new JUnitReport(
-                new Suite(model, 0, List.of(new Case(WHOLE_MODEL, Mark.ERROR, error, error)), List.of()), job);
+                new Suite(model, 0, List.of(new Case(WHOLE_MODEL, Mark.ERROR, error, error)), List.of()), job, "");
     }
 
     /** Hands the bulk of this suite to a store of texts, which is asked for it once. */
@@ -177,9 +202,10 @@ public final class JUnitReport {
         return bytes.toByteArray();
     }
 
-    /** Writes one file, a model at a time. Those of one name get their jobs' ids too, since a reader may keep only one case of a name. */
+    /** Writes one file, a model at a time. Those of one name get their constants too, and if need be their jobs' ids, since a reader may keep only one case of a name. */
     public static void writeXml(List<Stored> reports, OutputStream out) {
         Multiset<String> names = HashMultiset.create(Lists.transform(reports, report -> report.name));
+        Multiset<String> longNames = HashMultiset.create(Lists.transform(reports, Stored::nameWithSettings));
         Multiset<Mark> marks = EnumMultiset.create(Mark.class);
         reports.forEach(report -> marks.addAll(report.marks));
         try {
@@ -189,7 +215,10 @@ public final class JUnitReport {
             writeCounts(xml, marks);
             for (Stored report : reports) {
                 Suite suite = report.suite.get();
-                String name = names.count(report.name) > 1 ? report.name + " (job " + report.job + ")" : report.name;
+                String name = names.count(report.name) > 1 ? report.nameWithSettings() : report.name;
+                if (longNames.count(name) > 1) {
+                    name += " (job " + report.job + ")";
+                }
                 write(xml, new Suite(name, suite.seconds(), suite.cases(), suite.output()));
             }
             xml.writeEndElement();
@@ -231,13 +260,22 @@ public final class JUnitReport {
                 : Stream.empty();
     }
 
+    private static Stream<Case> leftOut(Result.Judged result) {
+        return Stream.ofNullable(result.leftOut())
+                .map(left -> new Case(
+                        "left out",
+                        Mark.SKIPPED,
+                        "not selected by --only",
+                        String.join("\n", Iterables.concat(left.configurations(), left.requirements()))));
+    }
+
     /** A deadlock or an invariant that is undecided has a case of its own, and keeps its configuration from passing. */
     private static Case caseOf(ConfigurationVerdict row, Result.Judged result, Supplier<Playback> playback) {
         List<String> open = result.undecided().stream()
                 .filter(one -> one.kind() != null && row.name().equals(one.configuration()))
                 .map(Undecided::name)
                 .toList();
-        String verdict = VerdictText.of(row, List.of(), open, result.against());
+        String verdict = VerdictText.of(row, List.of(), open, result);
         return row.findings().isEmpty()
                 ? new Case(row.name(), row.neverEntered() || !open.isEmpty() ? Mark.SKIPPED : Mark.PASSED, verdict, "")
                 : Case.failure(row.name(), verdict, row.findings(), playback);

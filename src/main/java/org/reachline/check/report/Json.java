@@ -52,14 +52,16 @@ public final class Json {
 
     /**
      * Writes a value that is at hand as {@link Cbor} as {@link #write} would, a token at a time, so that its size costs
-     * no memory. The value must hold no map, since every key is taken for the name of a field.
+     * no memory. The value must hold no map but one named {@code constants}, since any other key is taken for the name of a field.
      */
     public static void transcode(InputStream cbor, OutputStream json) throws IOException {
         try (JsonParser from = Cbor.parser(cbor);
                 JsonGenerator to = generator(json)) {
             for (JsonToken token = from.nextToken(); token != null; token = from.nextToken()) {
                 if (token == JsonToken.FIELD_NAME) {
-                    to.writeFieldName(NAMING.translate(from.currentName()));
+                    boolean isKey = "constants"
+                            .equals(from.getParsingContext().getParent().getCurrentName());
+                    to.writeFieldName(isKey ? from.currentName() : NAMING.translate(from.currentName()));
                 } else {
                     to.copyCurrentEventExact(from);
                 }

@@ -30,19 +30,28 @@ public final class TextReport {
 
     private final @Nullable RevisionComparison against;
 
-    private TextReport(Supplier<Model> model, @Nullable RevisionComparison against) {
+    private final @Nullable String link;
+
+    private TextReport(Supplier<Model> model, @Nullable RevisionComparison against, @Nullable String link) {
+        this.link = link;
         this.against = against;
         playback = Suppliers.memoize(() -> new Playback(model.get()));
     }
 
     /** The model is asked for only if there is a counterexample to tell. */
     public static String of(Result result, Supplier<Model> model) {
-        TextReport report = new TextReport(model, result.against());
+        return of(result, model, null);
+    }
+
+    /** Also gives the job's address in the web page, if it has one. */
+    public static String of(Result result, Supplier<Model> model, @Nullable String link) {
+        TextReport report = new TextReport(model, result.against(), link);
         report.addComparison(result);
         switch (result) {
             case Result.Judged judged -> report.addJudged(judged);
             case Result.Stopped stopped -> {
                 report.lines.add(stopped.model() + ": STOPPED at the first counterexample");
+                report.addConditions(stopped);
                 report.addCounterexamples(stopped);
             }
             case Result.Pending pending ->
@@ -54,6 +63,7 @@ public final class TextReport {
                                 pending.error() == null ? "" : "; " + pending.error()));
             case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());
+                report.addConditions(unanswered);
                 report.addCounterexamples(unanswered);
             }
         }
@@ -77,6 +87,7 @@ public final class TextReport {
     private void addJudged(Result.Judged result) {
         lines.add((against == null ? result.model() + ": " : "  In all: ") + VerdictText.of(result));
         lines.add("  " + counts(result) + ", " + work(result.work()));
+        addConditions(result);
         if (result.work().graphMissing()) {
             lines.add("  The graph was not kept: the store is too small or could not be written, or the time ran out.");
         }
@@ -91,7 +102,7 @@ public final class TextReport {
                     row.name(),
                     row.states() == null ? "-" : Wording.number(row.states()),
                     row.edges() == null ? "-" : Wording.number(row.edges()),
-                    VerdictText.of(row, failures.get(row.name()), undecided.get(row.name()), against),
+                    VerdictText.of(row, failures.get(row.name()), undecided.get(row.name()), result),
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
@@ -108,6 +119,13 @@ public final class TextReport {
         addWarnings(result.warnings());
         if (result instanceof Result.Decided decided) {
             addLimitsOfProofs(decided);
+        }
+    }
+
+    private void addConditions(Result result) {
+        VerdictText.conditions(result).forEach(line -> lines.add("  " + line));
+        if (link != null) {
+            lines.add("  Job " + result.job() + ": " + link);
         }
     }
 

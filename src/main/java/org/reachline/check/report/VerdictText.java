@@ -18,6 +18,7 @@ import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
+import org.reachline.model.LeftOut;
 import org.reachline.model.language.text.Allowance;
 
 /** Puts what was found into a few words. */
@@ -54,10 +55,9 @@ public final class VerdictText {
      * findings come before known ones.
      */
     static String of(
-            ConfigurationVerdict configuration,
-            List<Finding> failing,
-            List<String> undecided,
-            @Nullable RevisionComparison against) {
+            ConfigurationVerdict configuration, List<Finding> failing, List<String> undecided, Result.Judged result) {
+        RevisionComparison against = result.against();
+        LeftOut left = result.leftOut();
         List<Finding> all = new ArrayList<>();
         if (isDeadlocked(configuration)) {
             all.add(new Finding(Kind.DEADLOCK, Allowance.DEADLOCK.word(), null, configuration.name()));
@@ -76,6 +76,10 @@ public final class VerdictText {
         }
         if (configuration.neverEntered()) {
             findings.addFirst("never entered");
+        } else if (configuration.deadlockAllowed()
+                && left != null
+                && left.deadlocks().contains(configuration.name())) {
+            findings.add((findings.isEmpty() ? "ok, but " : "") + "its deadlock is left out");
         } else if (findings.isEmpty()) {
             findings.add(configuration.deadlockAllowed() ? "ok, a planned end" : "ok");
         }
@@ -125,9 +129,37 @@ public final class VerdictText {
         if (!findings.isEmpty()) {
             return String.join(", ", findings);
         }
+        if (result.leftOut() != null) {
+            return "ok in what --only selects";
+        }
         return result.configurations().stream().anyMatch(ConfigurationVerdict::hasDeadlock)
                 ? "ok, no deadlock but a planned end, and no violated invariant"
                 : "ok, no deadlock and no violated invariant";
+    }
+
+    /** Returns the lines that say under which {@code --set} and {@code --only} a result holds. */
+    static List<String> conditions(Result result) {
+        List<String> lines = new ArrayList<>();
+        if (!result.constants().isEmpty()) {
+            lines.add("With " + Wording.settings(result.constants()));
+        }
+        LeftOut left = result instanceof Result.Judged judged ? judged.leftOut() : null;
+        if (left != null) {
+            lines.add("Only " + String.join(", ", left.only()));
+            if (!left.configurations().isEmpty()) {
+                lines.add("Left out: %s (%s)"
+                        .formatted(
+                                Wording.count(left.configurations().size(), "configuration"),
+                                Wording.some(left.configurations())));
+            }
+            if (!left.requirements().isEmpty()) {
+                lines.add("Left out: %s (%s)"
+                        .formatted(
+                                Wording.count(left.requirements().size(), "requirement"),
+                                Wording.some(left.requirements())));
+            }
+        }
+        return lines;
     }
 
     public static String undecided(List<String> names) {

@@ -1,9 +1,11 @@
 package org.reachline.check.report;
 
+import com.google.common.base.Joiner;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,11 @@ public final class Wording {
     public static String count(Number value, String noun) {
         String digits = number(value);
         return digits + " " + noun + (digits.equals("1") ? "" : "s");
+    }
+
+    /** Returns, for example, "LEAD=2000, OVENS=3". */
+    public static String settings(Map<String, ?> constants) {
+        return Joiner.on(", ").withKeyValueSeparator("=").join(constants);
     }
 
     /** Returns a line for each of the first few items, and one that counts the rest. */

@@ -2,11 +2,17 @@ package org.reachline.cli.checking;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
@@ -14,6 +20,7 @@ import org.reachline.cli.option.IgnoredToolData;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.OldModel;
+import org.reachline.model.language.Questions;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import picocli.CommandLine.Mixin;
@@ -42,6 +49,13 @@ public final class Revisions {
                     "With --against: accept the change to this requirement, and record that in the result. May be repeated.")
     private List<String> accepted = new ArrayList<>();
 
+    @Option(
+            names = "--only",
+            paramLabel = "NAME",
+            description =
+                    "Judge only this configuration, instance or requirement, or 'NAME in CONFIGURATION'. The result says what is left out. May be repeated.")
+    private List<String> only = new ArrayList<>();
+
     @Mixin
     private IgnoredToolData ignoredTools;
 
@@ -55,10 +69,48 @@ public final class Revisions {
     private FormulaFile formulas;
 
     /** Returns a model's files together with those that every model is to have. */
-    public Sources complete(Sources model) {
-        Sources reviewed =
-                accepted.isEmpty() ? model : model.asking(model.asked().accepting(accepted));
-        return ignoredTools.addTo(constants.addTo(knownByName.addTo(formulas.addTo(reviewed))));
+    private Sources complete(Sources model, Map<String, String> values) {
+        Sources asked = accepted.isEmpty() && only.isEmpty()
+                ? model
+                : model.asking(model.asked().accepting(accepted).confinedTo(only));
+        return ignoredTools.addTo(
+                knownByName.addTo(formulas.addTo(asked)).withConstants(ConstantValues.inUnitsOf(model, values)));
+    }
+
+    /** Whether each model is checked under several values of its constants. */
+    public boolean sweeps() {
+        return !constants.varied().isEmpty();
+    }
+
+    public boolean isConfined() {
+        return !only.isEmpty();
+    }
+
+    /** Returns what is to be checked of some models, in order. */
+    public List<Variant> variants(List<Path> files, Function<Path, Sources> reader) {
+        Map<String, String> values = constants.values();
+        return sweeps()
+                ? files.stream()
+                        .flatMap(file -> sweep(file, Suppliers.memoize(() -> reader.apply(file))).stream())
+                        .toList()
+                : files.stream()
+                        .map(file -> new Variant(file, Map.of(), () -> complete(reader.apply(file), values)))
+                        .toList();
+    }
+
+    /** The model is read once, so that all values meet the same text. If a range cannot be read in its unit, it gets one result that says so. */
+    private List<Variant> sweep(Path file, Supplier<Sources> model) {
+        Set<String> varied = Set.copyOf(constants.varied());
+        try {
+            return constants.combinations(model).stream()
+                    .map(values -> new Variant(
+                            file, Maps.filterKeys(values, varied::contains), () -> complete(model.get(), values)))
+                    .toList();
+        } catch (ModelException mistake) {
+            return List.of(new Variant(file, Map.of(), () -> {
+                throw mistake;
+            }));
+        }
     }
 
     public InputFiles inputs() {
@@ -68,6 +120,7 @@ public final class Revisions {
     public List<Path> files(PrintWriter err) throws IOException {
         // A malformed value is told once, and not for each model.
         var _ = constants.values();
+        var _ = Questions.NONE.confinedTo(only);
         return ModelFiles.of(models, constants, err);
     }
 
@@ -78,8 +131,10 @@ public final class Revisions {
             checkArgument(accepted.isEmpty(), "--accept needs --against");
             return null;
         }
+        checkArgument(only.isEmpty(), "--against needs every requirement of both models, so it refuses --only");
+        checkArgument(!sweeps(), "--against takes one value for each constant of --set");
         Sources files = Sources.collect(against);
-        Sources old = OldModel.askedLike(complete(files), files);
+        Sources old = OldModel.askedLike(complete(files, constants.values()), files);
         var _ = ModelReader.parse(old);
         return old;
     }

@@ -2,57 +2,84 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Ints;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.reachline.check.report.Wording;
 import org.reachline.model.ClockUnit;
-import org.reachline.model.Location;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
-import org.reachline.model.language.syntax.Numeral;
 import picocli.CommandLine.Option;
 
-/** The option that overrides a model's constants. */
+/** The option that overrides a model's constants. Each method throws {@link IllegalArgumentException} if it is malformed. */
 public final class ConstantValues {
+    private static final int MOST_COMBINATIONS = 10_000;
+
     @Option(
             names = "--set",
             paramLabel = "NAME=VALUE",
             description =
-                    "Give one of the model's constants another value: a whole number, or a time such as 350ms. May be repeated.")
+                    "Give one of the model's constants another value: a whole number, or a time such as 350ms. May be repeated. For check and submit, A,B,C or FROM..TO or FROM..TO:STEP gives a result for each value.")
     private List<String> settings = List.of();
 
-    /** Returns each value as it is written. Throws {@link IllegalArgumentException} if the option is malformed. */
-    public Map<String, String> values() {
-        Map<String, String> values = new HashMap<>();
+    private Map<String, ValueList> lists() {
+        Map<String, ValueList> lists = new LinkedHashMap<>();
         for (String setting : settings) {
             String[] sides = setting.split("=", 2);
-            String value = sides.length == 2 ? sides[1].strip() : "";
-            Integer number = Ints.tryParse(value);
-            checkArgument(
-                    (number == null ? ClockUnit.isTime(value) : number >= 0) && !sides[0].isBlank(),
-                    "--set takes NAME=VALUE, with a whole number from 0 to %s or a time such as 350ms, but got '%s'",
-                    Integer.MAX_VALUE,
-                    setting);
-            checkArgument(values.put(sides[0].strip(), value) == null, "--set names %s twice", sides[0].strip());
+            ValueList list = ValueList.parse(sides.length == 2 && !sides[0].isBlank() ? sides[1] : "", setting);
+            checkArgument(lists.put(sides[0].strip(), list) == null, "--set names %s twice", sides[0].strip());
         }
-        return values;
+        return lists;
     }
 
-    /** Returns the values in a model's unit. Throws {@link ModelException} if that cannot hold one of them. */
+    /** Returns the first value of each constant, as it is written. */
+    public Map<String, String> values() {
+        return ImmutableMap.copyOf(Maps.transformValues(lists(), ValueList::first));
+    }
+
+    /** Returns the constants that have a range or a list of values. */
+    public Set<String> varied() {
+        return Maps.filterValues(lists(), list -> !list.isOneValue()).keySet();
+    }
+
+    /** Returns each combination of the values, with the last constant changing fastest. Throws {@link ModelException} if a range is of times that the model cannot hold. */
+    public List<Map<String, String>> combinations(Supplier<Sources> model) {
+        List<List<Map.Entry<String, String>>> choices = new ArrayList<>();
+        long count = 1;
+        for (Map.Entry<String, ValueList> constant : lists().entrySet()) {
+            List<String> values = constant.getValue().values(model, MOST_COMBINATIONS + 1);
+            count *= values.size();
+            checkArgument(
+                    count <= MOST_COMBINATIONS,
+                    "--set gives more than %s combinations of values; take larger steps, as in 2000..2400:50",
+                    Wording.number(MOST_COMBINATIONS));
+            choices.add(Lists.transform(values, value -> Map.entry(constant.getKey(), value)));
+        }
+        return Lists.cartesianProduct(choices).stream()
+                .<Map<String, String>>map(ImmutableMap::copyOf)
+                .toList();
+    }
+
+    /** Returns the first values in a model's unit. Throws {@link ModelException} if that cannot hold one of them. */
     public Map<String, Integer> valuesFor(Sources model) {
-        Map<String, String> values = values();
-        ClockUnit unit = values.values().stream().anyMatch(ClockUnit::isTime) ? ModelReader.unit(model) : null;
-        return Map.copyOf(Maps.transformValues(
-                values,
-                value -> ClockUnit.isTime(value)
-                        ? Numeral.ofTime(value, unit, new Location(model.main(), 0, 0))
-                                .value()
-                        : Integer.parseInt(value)));
+        return inUnitsOf(model, values());
     }
 
+    public static Map<String, Integer> inUnitsOf(Sources model, Map<String, String> values) {
+        ClockUnit unit = values.values().stream().anyMatch(ClockUnit::isTime) ? ModelReader.unit(model) : null;
+        return Map.copyOf(Maps.transformValues(values, value -> ValueList.units(value, unit, () -> model)));
+    }
+
+    /** For a command that takes one value for each constant. */
     public Sources addTo(Sources model) {
+        checkArgument(
+                varied().isEmpty(), "only check and submit take several values for a constant; give --set one value");
         return model.withConstants(valuesFor(model));
     }
 }

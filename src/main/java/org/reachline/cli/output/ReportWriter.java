@@ -1,9 +1,12 @@
 package org.reachline.cli.output;
 
 import com.google.common.base.Suppliers;
+import com.google.common.net.UrlEscapers;
+import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
@@ -11,6 +14,7 @@ import org.reachline.check.report.AgainstText;
 import org.reachline.check.report.JUnitReport;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Printable;
+import org.reachline.check.report.SweepTable;
 import org.reachline.check.report.TextReport;
 import org.reachline.check.report.UntoldStepsException;
 import org.reachline.check.report.Wording;
@@ -19,8 +23,21 @@ import org.reachline.cli.exit.ExitCode;
 import org.reachline.model.Model;
 import org.reachline.platform.memory.JobBudget;
 
-/** Puts a result into all the words that are asked for, after which neither it nor its model is needed. Thread-safe. */
-record ReportWriter(Spool spool, boolean json, boolean junit, boolean traces, boolean newOnly, boolean oneOfSeveral) {
+/**
+ * Puts a result into all the words that are asked for, after which neither it nor its model is needed. Thread-safe.
+ *
+ * @param sweep whether its text is a row of a table, and its traces are named after its constants
+ * @param page the web page of the cluster that has the job, if any
+ */
+record ReportWriter(
+        Spool spool,
+        boolean json,
+        boolean junit,
+        boolean traces,
+        boolean newOnly,
+        boolean oneOfSeveral,
+        boolean sweep,
+        @Nullable URI page) {
     /** @param verdict the exit code that it would have without {@code --new-only} */
     record Report(
             int verdict,
@@ -29,7 +46,8 @@ record ReportWriter(Spool spool, boolean json, boolean junit, boolean traces, bo
             Optional<Spool.Text> err,
             Optional<Spool.Text> news,
             Optional<JUnitReport.Stored> suite,
-            Optional<TraceFolder.Traces> traces) {}
+            Optional<TraceFolder.Traces> traces,
+            Optional<SweepTable.Row> row) {}
 
     /** Stands in for a result that this command cannot show. It has no status, since it says nothing of the job. */
     record Unshown(String model, String job, String error) {}
@@ -67,11 +85,20 @@ record ReportWriter(Spool spool, boolean json, boolean junit, boolean traces, bo
     }
 
     private Report tell(Result result, Supplier<Model> model) {
-        Optional<JUnitReport.Stored> suite = keepSuite(() -> JUnitReport.of(result, model, newOnly));
-        Optional<Spool.Text> text = Optional.of(spool.keep(
-                json
-                        ? Json.write(result)
-                        : Printable.lines(TextReport.of(result, model)) + (oneOfSeveral ? "\n" : "")));
+        // An id that names no job stands in for its model too.
+        boolean hasJob = !result.job().isEmpty() && !result.job().equals(result.model());
+        String link = page != null && hasJob
+                ? page.resolve("/#/jobs/" + UrlEscapers.urlPathSegmentEscaper().escape(result.job()))
+                        .toString()
+                : null;
+        Optional<JUnitReport.Stored> suite = keepSuite(() -> JUnitReport.of(result, model, newOnly, link));
+        boolean isRow = sweep && !json;
+        Optional<Spool.Text> text = isRow
+                ? Optional.empty()
+                : Optional.of(spool.keep(
+                        json
+                                ? Json.write(result)
+                                : Printable.lines(TextReport.of(result, model, link)) + (oneOfSeveral ? "\n" : "")));
         boolean isError = !json && result instanceof Result.Unanswered;
         return new Report(
                 ExitCode.of(result),
@@ -80,7 +107,8 @@ record ReportWriter(Spool spool, boolean json, boolean junit, boolean traces, bo
                 isError ? text : Optional.empty(),
                 json ? Optional.empty() : AgainstText.news(result).map(spool::keep),
                 suite,
-                traces ? Optional.of(TraceFolder.tracesOf(result, spool)) : Optional.empty());
+                traces ? Optional.of(TraceFolder.tracesOf(result, sweep, spool)) : Optional.empty(),
+                isRow ? Optional.of(SweepTable.Row.of(result)) : Optional.empty());
     }
 
     private Report unshown(String model, String job, String error) {
@@ -91,6 +119,7 @@ record ReportWriter(Spool spool, boolean json, boolean junit, boolean traces, bo
                 json ? Optional.empty() : Optional.of(spool.keep("reachline: " + model + ": " + error)),
                 Optional.empty(),
                 keepSuite(() -> JUnitReport.ofError(model, job, error)),
+                Optional.empty(),
                 Optional.empty());
     }
 

@@ -3,10 +3,13 @@ package org.reachline.cli.output;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -14,14 +17,18 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.JUnitReport;
+import org.reachline.check.report.SweepTable;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.checking.Ticket;
+import org.reachline.cli.checking.Variant;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.output.ReportWriter.Report;
+import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.web.ClusterClient;
 import org.reachline.platform.concurrent.Completions;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -45,6 +52,21 @@ public final class Reporting {
             description =
                     "With --against: known findings do not count towards the exit code. An unsure comparison exits 3.")
     private boolean newOnly;
+
+    /** The jobs in their order, if they vary constants and so get a table in place of their reports. */
+    private @Nullable List<Variant> sweep;
+
+    /** The web page of the cluster that has the jobs. */
+    private @Nullable URI page;
+
+    public void asSweep(List<Variant> variants) {
+        sweep = variants;
+    }
+
+    /** Gives each job's report a link to its place in a cluster's web page. */
+    public void linkTo(ClusterFile cluster) throws IOException {
+        page = ClusterClient.page(cluster.catalog().getFirst());
+    }
 
     public boolean newOnly() {
         return newOnly;
@@ -86,8 +108,8 @@ public final class Reporting {
         TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces, ownerOfJob);
         try (Spool spool = new Spool();
                 OutputFile junitFile = junit == null ? null : new OutputFile(junit, OutputKind.JUNIT)) {
-            ReportWriter writer =
-                    new ReportWriter(spool, json, junit != null, traces != null, newOnly, jobs.size() > 1);
+            ReportWriter writer = new ReportWriter(
+                    spool, json, junit != null, traces != null, newOnly, jobs.size() > 1, sweep != null, page);
             TicketTally tally = new TicketTally(jobs.size());
             Queue<CompletableFuture<Report>> reports = new ArrayDeque<>();
             jobs.forEach(job -> reports.add(writeWhenDone(job.toString(), start.apply(job), writer, tally)));
@@ -95,6 +117,7 @@ public final class Reporting {
             int exitCode = ExitCode.CLEAN;
             List<Spool.Text> news = new ArrayList<>();
             List<JUnitReport.Stored> suites = new ArrayList<>();
+            Map<Path, SweepTable> tables = new LinkedHashMap<>();
             try (ProgressLine progress = ProgressLine.of(command.getErr(), tally)) {
                 while (!reports.isEmpty()) {
                     Report report = reports.remove().join();
@@ -109,17 +132,23 @@ public final class Reporting {
                     report.news().ifPresent(news::add);
                     report.err().ifPresent(text -> progress.print(command.getErr(), text.take()));
                     report.out().ifPresent(text -> progress.print(command.getOut(), text.take()));
+                    if (sweep != null && report.row().isPresent()) {
+                        Variant variant = sweep.get(verdicts.size());
+                        tables.computeIfAbsent(variant.model(), _ -> new SweepTable())
+                                .add(variant.varied(), report.row().orElseThrow());
+                    }
                     verdicts.add(report.verdict());
                     exitCode = Math.max(exitCode, report.exitCode());
                 }
             }
+            tables.values().forEach(table -> table.lines().forEach(command.getOut()::println));
             if (junitFile != null) {
                 JUnitReport.writeXml(suites, junitFile.stream());
                 junitFile.commit();
             }
             if (!json && verdicts.size() > 1) {
                 news.forEach(line -> command.getOut().println(line.take()));
-                command.getOut().println(summary(verdicts));
+                command.getOut().println(summary(verdicts, sweep == null ? "models" : "results"));
             }
             return exitCode;
         }
@@ -142,10 +171,11 @@ public final class Reporting {
         });
     }
 
-    private static String summary(Multiset<Integer> exitCodes) {
-        return "%s models: %s ok, %s with a deadlock or violation, %s invalid, %s without a verdict"
+    private static String summary(Multiset<Integer> exitCodes, String noun) {
+        return "%s %s: %s ok, %s with a deadlock or violation, %s invalid, %s without a verdict"
                 .formatted(
                         exitCodes.size(),
+                        noun,
                         exitCodes.count(ExitCode.CLEAN),
                         exitCodes.count(ExitCode.FOUND),
                         exitCodes.count(ExitCode.BAD_INPUT),

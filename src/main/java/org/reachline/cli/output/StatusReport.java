@@ -133,8 +133,11 @@ public final class StatusReport {
     }
 
     private static String settings(JobSummary job) {
-        return Objects.requireNonNullElse(job.questions(), Questions.NONE).constants().entrySet().stream()
-                .map(constant -> " --set " + constant.getKey() + "=" + constant.getValue())
+        Questions asked = Objects.requireNonNullElse(job.questions(), Questions.NONE);
+        return Stream.concat(
+                        asked.constants().entrySet().stream()
+                                .map(constant -> " --set " + constant.getKey() + "=" + constant.getValue()),
+                        asked.only().stream().map(name -> " --only " + name))
                 .collect(Collectors.joining());
     }
 

@@ -26,6 +26,7 @@ import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.SavedRun;
+import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.Submitter;
 
@@ -54,11 +55,14 @@ public final class TraceFolder {
 
     record Trace(String stem, Spool.Text json) {}
 
-    static Traces tracesOf(Result result, Spool spool) {
+    /** @param withConstants whether the names are to tell the result from those with other constants */
+    static Traces tracesOf(Result result, boolean withConstants, Spool spool) {
+        String model =
+                withoutExtension(result.model()) + (withConstants ? " " + Wording.settings(result.constants()) : "");
         List<Trace> all = new ArrayList<>();
         for (Counterexample found : Findings.counterexamples(result)) {
             if (found.traceLeftOut() == null) {
-                all.add(new Trace(stem(result.model(), found), spool.keep(Json.write(found))));
+                all.add(new Trace(stem(model, found), spool.keep(Json.write(found))));
             }
         }
         return new Traces(result.model(), result.job(), all);
@@ -72,12 +76,12 @@ public final class TraceFolder {
 
     /** Returns the file that it has written. */
     public Path write(String model, Counterexample found) throws IOException {
-        return write(stem(model, found), originOf(model, ""), Json.write(found));
+        return write(stem(withoutExtension(model), found), originOf(model, ""), Json.write(found));
     }
 
     public Path write(String model, SavedRun run, long seed) throws IOException {
         return write(
-                stem(model, run.configuration(), "run-" + Long.toUnsignedString(seed)),
+                stem(withoutExtension(model), run.configuration(), "run-" + Long.toUnsignedString(seed)),
                 originOf(model, ""),
                 Json.write(run));
     }
@@ -107,8 +111,11 @@ public final class TraceFolder {
     }
 
     private static String stem(String model, String configuration, String finding) {
-        return part(model.replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "")) + "." + part(configuration) + "."
-                + part(finding);
+        return part(model) + "." + part(configuration) + "." + part(finding);
+    }
+
+    private static String withoutExtension(String model) {
+        return model.replaceFirst("\\.(tnces|pnml|xml)(\\.gz)?$", "");
     }
 
     /** Whether a counterexample could get this path within the folder. */

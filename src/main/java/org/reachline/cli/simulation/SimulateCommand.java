@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
@@ -98,7 +99,9 @@ public final class SimulateCommand implements Callable<Integer> {
                 read(lines, script.toString(), new SimulationShell(view, inputs, chosenSeed, false), false);
             }
         } else if (!walks) {
-            boolean interactive = System.console() instanceof Console console && console.isTerminal();
+            boolean interactive = Optional.ofNullable(System.console())
+                    .filter(Console::isTerminal)
+                    .isPresent();
             view.choices();
             read(System.in, "standard input", new SimulationShell(view, inputs, chosenSeed, true), interactive);
         }

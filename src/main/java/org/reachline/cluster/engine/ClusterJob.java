@@ -2,6 +2,7 @@ package org.reachline.cluster.engine;
 
 import com.google.common.base.Suppliers;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +43,9 @@ final class ClusterJob {
     private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
     private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
+    /** Those that the job sets, once its sources are unpacked. */
+    private volatile Map<String, Integer> constants = Map.of();
+
     ClusterJob(
             JobSpec spec,
             Duration spent,
@@ -53,11 +57,16 @@ final class ClusterJob {
         this.runner = runner;
         steps = new OverdueSteps(
                 threads.apply(ending::completeExceptionally), whenOverdue.apply(ending::completeExceptionally));
-        sources = Suppliers.memoize(() -> spec.unpack().sources());
+        sources = Suppliers.memoize(() -> {
+            Sources unpacked = spec.unpack().sources();
+            constants = unpacked.asked().constants();
+            return unpacked;
+        });
     }
 
     Engine.Driver start(Duration age) {
         var _ = check(() -> read(sources.get()), age, spent, spec.options(), runner::show)
+                .thenApply(own -> own.withConstants(constants))
                 .thenCompose(this::compare)
                 .thenApply(JobEnding::of)
                 .thenApply(ending::complete)

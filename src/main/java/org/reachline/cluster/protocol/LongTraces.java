@@ -98,20 +98,10 @@ public final class LongTraces {
     private static Result map(Result result, UnaryOperator<Counterexample> change) {
         return switch (result) {
             case Result.Complete it ->
-                new Result.Complete(
-                        it.model(),
-                        it.job(),
-                        it.states(),
-                        it.edges(),
-                        it.deadlock(),
-                        it.configurations().stream()
+                it.with(it.properties().stream().map(one -> map(one, change)).toList(), it.undecided(), it.against())
+                        .withConfigurations(it.configurations().stream()
                                 .map(one -> map(one, change))
-                                .toList(),
-                        it.properties().stream().map(one -> map(one, change)).toList(),
-                        it.undecided(),
-                        it.warnings(),
-                        it.work(),
-                        it.against());
+                                .toList());
             case Result.Decided it ->
                 it.with(it.properties().stream().map(one -> map(one, change)).toList(), it.undecided(), it.against())
                         .withConfigurations(it.configurations().stream()
@@ -120,7 +110,13 @@ public final class LongTraces {
                                         .toList()))
                                 .toList());
             case Result.Stopped it ->
-                new Result.Stopped(it.model(), it.job(), change.apply(it.counterexample()), it.work(), it.against());
+                new Result.Stopped(
+                        it.model(),
+                        it.job(),
+                        change.apply(it.counterexample()),
+                        it.work(),
+                        it.against(),
+                        it.constants());
             case Result.Unanswered it ->
                 new Result.Unanswered(
                         it.model(),
@@ -128,7 +124,8 @@ public final class LongTraces {
                         it.status(),
                         it.error(),
                         it.counterexamples().stream().map(change).toList(),
-                        it.against());
+                        it.against(),
+                        it.constants());
             case Result.Pending it -> it;
         };
     }

@@ -51,6 +51,7 @@ record JobRequest(
                 sources.links().values().stream(),
                 Stream.of(questions.formulas(), questions.query()),
                 questions.ignoreToolData().stream(),
+                questions.only().stream(),
                 questions.constants().keySet().stream(),
                 sources.against() == null ? Stream.empty() : texts(sources.against()));
     }

@@ -45,6 +45,12 @@ public final class ModelReader {
     }
 
     public static ParsedModel parse(Sources sources) {
+        ParsedModel whole = parseWhole(sources);
+        List<String> only = sources.asked().only();
+        return only.isEmpty() ? whole : new Selection(whole, only, sources.main()).confinedModel();
+    }
+
+    private static ParsedModel parseWhole(Sources sources) {
         Limit.FILES.check(sources.files().size(), sources.main());
         Limit.STORED_BYTES.check(
                 sources.files().values().stream()

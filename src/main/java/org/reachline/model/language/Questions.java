@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param query a formula whose states are to be counted, in place of judging any property
  * @param knownByName whether a finding that the old model has too is known even if its line has changed
  * @param accept the requirements whose changes a comparison accepts. They are sorted, like the constants.
+ * @param only the configurations, instances and requirements to which the check is confined, sorted; empty for all
  * @param constants values that replace those of the model's constants. They are sorted, since a job's identity has them.
  * @param ignoreToolData the tools whose unknown data in a PNML net is taken for layout
  */
@@ -29,8 +30,9 @@ public record Questions(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> accept,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoreToolData) {
-    public static final Questions NONE = new Questions(null, null, false, List.of(), Map.of(), List.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoreToolData,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> only) {
+    public static final Questions NONE = new Questions(null, null, false, List.of(), Map.of(), List.of(), List.of());
 
     public Questions(
             @Nullable String formulas,
@@ -38,19 +40,14 @@ public record Questions(
             boolean knownByName,
             @Nullable List<String> accept,
             @Nullable Map<String, Integer> constants,
-            @Nullable List<String> ignoreToolData) {
+            @Nullable List<String> ignoreToolData,
+            @Nullable List<String> only) {
         this.formulas = formulas;
         this.query = query;
         this.knownByName = knownByName;
-        List<String> names = accept == null ? List.of() : accept;
-        checkArgument(
-                names.stream().allMatch(name -> name != null && !name.isBlank()),
-                "a change can only be accepted by its name");
-        this.accept = names.stream()
-                .map(name -> normalized(name.strip()))
-                .distinct()
-                .sorted()
-                .toList();
+        this.accept = sortedNames(accept, "a change can only be accepted by its name");
+        this.only = sortedNames(only, "--only needs a name");
+        checkArgument(query == null || this.only.isEmpty(), "a query cannot be confined by 'only'");
         this.ignoreToolData = ignoreToolData == null ? List.of() : List.copyOf(ignoreToolData);
         SortedMap<String, Integer> sorted = new TreeMap<>();
         if (constants != null) {
@@ -66,30 +63,44 @@ public record Questions(
         this.constants = Collections.unmodifiableSortedMap(sorted);
     }
 
+    private static List<String> sortedNames(@Nullable List<String> given, String ifBlank) {
+        List<String> names = given == null ? List.of() : given;
+        checkArgument(names.stream().allMatch(name -> name != null && !name.isBlank()), ifBlank);
+        return names.stream()
+                .map(name -> normalized(name.strip()))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public Questions confinedTo(List<String> names) {
+        return new Questions(formulas, query, knownByName, accept, constants, ignoreToolData, names);
+    }
+
     Questions withFormulas(String file) {
-        return new Questions(file, query, knownByName, accept, constants, ignoreToolData);
+        return new Questions(file, query, knownByName, accept, constants, ignoreToolData, only);
     }
 
     public Questions withKnownByName() {
-        return new Questions(formulas, query, true, accept, constants, ignoreToolData);
+        return new Questions(formulas, query, true, accept, constants, ignoreToolData, only);
     }
 
     public Questions accepting(List<String> names) {
-        return new Questions(formulas, query, knownByName, names, constants, ignoreToolData);
+        return new Questions(formulas, query, knownByName, names, constants, ignoreToolData, only);
     }
 
     /** The tools are added to any that are ignored already. */
     Questions ignoring(List<String> tools) {
         List<String> all =
                 Stream.concat(ignoreToolData.stream(), tools.stream()).toList();
-        return new Questions(formulas, query, knownByName, accept, constants, all);
+        return new Questions(formulas, query, knownByName, accept, constants, all, only);
     }
 
     /** The values replace any that were set for the same constants. */
     Questions withConstants(Map<String, Integer> values) {
         Map<String, Integer> all = new TreeMap<>(constants);
-        all.putAll(new Questions(null, null, false, List.of(), values, null).constants);
-        return new Questions(formulas, query, knownByName, accept, all, ignoreToolData);
+        all.putAll(new Questions(null, null, false, List.of(), values, null, null).constants);
+        return new Questions(formulas, query, knownByName, accept, all, ignoreToolData, only);
     }
 
     /** Returns a name in the form that it has in a model's text. */

@@ -37,6 +37,11 @@ public record Sources(
             @Nullable Sources against,
             @Nullable Questions questions) {
         checkArgument(against == null || against.against == null, "the old model cannot have an old model of its own");
+        checkArgument(
+                against == null
+                        || (against.asked().only().isEmpty()
+                                && (questions == null || questions.only().isEmpty())),
+                "a comparison needs every requirement of both models, so it cannot be confined by 'only'");
         this.main = requireNonNull(main, "main");
         this.files = ImmutableSortedMap.copyOf(files);
         this.links = ImmutableSortedMap.copyOf(links == null ? Map.<String, String>of() : links);
@@ -74,7 +79,8 @@ public record Sources(
                 files,
                 links,
                 null,
-                new Questions(null, formula, false, List.of(), asked().constants(), asked().ignoreToolData()));
+                new Questions(
+                        null, formula, false, List.of(), asked().constants(), asked().ignoreToolData(), List.of()));
     }
 
     /** Returns the same model with other values for some constants. */

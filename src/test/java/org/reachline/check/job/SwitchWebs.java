@@ -3,11 +3,11 @@ package org.reachline.check.job;
 import java.util.SplittableRandom;
 
 /** Random models in which it is hard to tell which configurations are entered. */
-final class SwitchWebs {
+public final class SwitchWebs {
     private SwitchWebs() {}
 
     /** Eight small configurations and switches between any of them; some keep, and some guards are never true. */
-    static String text(long seed) {
+    public static String text(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         StringBuilder text = new StringBuilder(
                 "initial C0 module Tank(n) { place left = 3, done  transition use : n * left -> done }");

@@ -60,6 +60,7 @@ class TraceFolderTest {
                                                 CheckOptions.DEFAULT)
                                         .result()
                                         .join(),
+                                false,
                                 spool));
             }
             try (Stream<Path> files = Files.list(traces)) {

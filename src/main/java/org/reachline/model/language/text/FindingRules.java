@@ -9,6 +9,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.LeftOut;
 import org.reachline.model.Location;
 import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -21,12 +23,22 @@ import org.reachline.model.language.syntax.Name;
  * @param waivedIn the names of the configurations in which each is waived alone
  * @param denied the kinds of warning that are findings
  * @param mayNeverFire the transitions that get no warning if they never fire
+ * @param leftOut what {@code --only} has taken out of the check, or null. The other fields waive that already.
  */
 public record FindingRules(
         Set<Allowance> waived,
         ImmutableSetMultimap<Allowance, String> waivedIn,
         Set<Allowance> denied,
-        Set<DeclaredTransition> mayNeverFire) {
+        Set<DeclaredTransition> mayNeverFire,
+        @Nullable LeftOut leftOut) {
+    public FindingRules(
+            Set<Allowance> waived,
+            ImmutableSetMultimap<Allowance, String> waivedIn,
+            Set<Allowance> denied,
+            Set<DeclaredTransition> mayNeverFire) {
+        this(waived, waivedIn, denied, mayNeverFire, null);
+    }
+
     /** One instance's copy of a transition. The location tells it from that of another module under the same path. */
     public record DeclaredTransition(String path, Location location) {}
 
@@ -103,6 +115,12 @@ public record FindingRules(
         return allows(what) || waivedIn.containsEntry(what, configuration);
     }
 
+    /** Whether the model itself allows a deadlock there. One that is only left out of the check excuses no standstill. */
+    public boolean isPlannedEnd(String configuration) {
+        return allows(Allowance.DEADLOCK, configuration)
+                && (leftOut == null || !leftOut.deadlocks().contains(configuration));
+    }
+
     public boolean allowsNeverFiring(Transition transition) {
         return mayNeverFire.contains(new DeclaredTransition(transition.name(), transition.location()));
     }
@@ -113,7 +131,8 @@ public record FindingRules(
                 Sets.immutableEnumSet(Sets.difference(waived, Set.of(kind))),
                 ImmutableSetMultimap.copyOf(Multimaps.filterKeys(waivedIn, other -> other != kind)),
                 Sets.immutableEnumSet(Sets.union(denied, Set.of(kind))),
-                mayNeverFire);
+                mayNeverFire,
+                leftOut);
     }
 
     private static Allowance oneOf(Set<Allowance> choices, Name name, String kind) {

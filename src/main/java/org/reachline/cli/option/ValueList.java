@@ -1,0 +1,94 @@
+package org.reachline.cli.option;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
+import org.reachline.model.Location;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.language.syntax.Numeral;
+
+/** The right side of a {@code --set}: values and ranges between commas. A range is {@code FROM..TO} or {@code FROM..TO:STEP}. */
+record ValueList(String setting, List<Range> ranges) {
+    private static final Pattern RANGE = Pattern.compile("(.*?)(?:\\.\\.(.*?)(?::(.*))?)?", Pattern.DOTALL);
+
+    /** A single value has no end. */
+    private record Range(String from, @Nullable String to, String step) {
+        boolean hasTimes() {
+            return Stream.of(from, to, step).anyMatch(value -> value != null && ClockUnit.isTime(value));
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException}, which quotes the whole setting, if it is malformed. */
+    static ValueList parse(String text, String setting) {
+        List<Range> ranges = new ArrayList<>();
+        for (String item : Splitter.on(',').split(text)) {
+            Matcher parts = RANGE.matcher(item);
+            checkState(parts.matches());
+            ranges.add(new Range(
+                    value(parts.group(1), setting),
+                    parts.group(2) == null ? null : value(parts.group(2), setting),
+                    parts.group(3) == null ? "1" : value(parts.group(3), setting)));
+        }
+        return new ValueList(setting, ranges);
+    }
+
+    private static String value(String text, String setting) {
+        String value = text.strip();
+        Integer number = Ints.tryParse(value);
+        checkArgument(
+                number == null ? ClockUnit.isTime(value) : number >= 0,
+                "--set takes NAME=VALUE, with a whole number from 0 to %s or a time such as 350ms, or else A,B,C or FROM..TO, but got '%s'",
+                Integer.MAX_VALUE,
+                setting);
+        return value;
+    }
+
+    boolean isOneValue() {
+        return ranges.size() == 1 && ranges.getFirst().to() == null;
+    }
+
+    String first() {
+        return ranges.getFirst().from();
+    }
+
+    /** Returns the values in order, but no more than so many. The model is read only for a range of times. */
+    List<String> values(Supplier<Sources> model, int most) {
+        return ranges.stream()
+                .flatMap(range -> valuesOf(range, model))
+                .limit(most)
+                .toList();
+    }
+
+    private Stream<String> valuesOf(Range range, Supplier<Sources> model) {
+        if (range.to() == null) {
+            return Stream.of(range.from());
+        }
+        ClockUnit unit = range.hasTimes() ? ModelReader.unit(model.get()) : null;
+        long from = units(range.from(), unit, model);
+        long to = units(range.to(), unit, model);
+        long step = units(range.step(), unit, model);
+        checkArgument(from <= to && step > 0, "a range must rise, by a step above 0, but --set got '%s'", setting);
+        return LongStream.iterate(from, value -> value <= to, value -> value + step)
+                .mapToObj(value -> ClockUnit.format(value, unit));
+    }
+
+    /** Throws {@link ModelException} if the value is a time that the model's unit cannot hold. */
+    static int units(String value, @Nullable ClockUnit unit, Supplier<Sources> model) {
+        return ClockUnit.isTime(value)
+                ? Numeral.ofTime(value, unit, new Location(model.get().main(), 0, 0))
+                        .value()
+                : Integer.parseInt(value);
+    }
+}

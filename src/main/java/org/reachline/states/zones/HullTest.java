@@ -1,4 +1,5 @@
 package org.reachline.states.zones;
+import java.util.stream.Stream;
 
 import java.util.Arrays;
 
@@ -13,7 +14,9 @@ final class HullTest {
     private final Subtraction known;
 
     /** The latest points that were found not to be known. The next hull often has one of them too. */
-    private final long[][] holes = new long[MOST_HOLES][0];
+    private final Separation[] holes = Stream.generate(Separation::new).limit(MOST_HOLES).toArray(Separation[]::new);
+
+private Separation candidate = new Separation();
 
     private int holeCount;
     private long[] corner = {};
@@ -32,14 +35,14 @@ final class HullTest {
         if (corner.length < rows) {
             corner = new long[rows];
             sides = new int[2 * rows * rows];
-            Arrays.setAll(holes, _ -> new long[rows]);
+            
         }
     }
 
     /** @param mostCuts for the test whether further known zones fill what the two leave of the hull, or 0 if none is wanted */
     boolean isFilled(Zone hull, long[] one, long[] other, int mostCuts) {
         for (int hole = Math.min(holeCount, MOST_HOLES) - 1; hole >= 0; hole--) {
-            if (Matrices.hasPoint(hull.cells, holes[hole], hull.size)) {
+            if (!holes[hole].isApart(hull.cells)) {
                 return false;
             }
         }
@@ -125,10 +128,7 @@ final class HullTest {
     }
 
     private boolean isHole(int rows) {
-        if (known.anyHas(corner, rows)) {
-            return false;
-        }
-        System.arraycopy(corner, 0, holes[holeCount++ % MOST_HOLES], 0, rows);
+        candidate.aimAtPoint(corner, rows); if (known.anyMeets(candidate)) { return false; } Separation oldest = holes[holeCount % MOST_HOLES]; holes[holeCount++ % MOST_HOLES] = candidate; candidate = oldest;
         return true;
     }
 }

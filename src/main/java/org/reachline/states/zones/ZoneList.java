@@ -26,10 +26,10 @@ final class ZoneList {
     }
 
     /** Adds those of the first few candidates that are not {@link Matrices#areApart apart} from a zone, the last first. */
-    void addNear(long[] zone, long[][] candidates, int length, int rows, long gap) {
+    void addNear(Separation zone, long[][] candidates, int length) {
         comparisons += length;
         for (int index = length - 1; index >= 0; index--) {
-            if (!Matrices.areApart(zone, candidates[index], rows, gap)) {
+            if (!zone.isApart(candidates[index])) {
                 add(candidates[index]);
             }
         }

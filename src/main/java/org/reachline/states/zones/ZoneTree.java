@@ -194,16 +194,16 @@ final class ZoneTree {
     }
 
     /** Adds its zones that are not {@link Matrices#areApart apart} from another to a list. */
-    void listNear(long[] zone, long gap, ZoneList near) {
+    void listNear(Separation zone, ZoneList near) {
         near.comparisons++;
-        if (Matrices.areApart(zone, hull, rows, gap)) {
+        if (zone.isApart(hull)) {
             return;
         }
         if (low == null || high == null) {
-            near.addNear(zone, zones, count, rows, gap);
+            near.addNear(zone, zones, count);
         } else {
-            high.listNear(zone, gap, near);
-            low.listNear(zone, gap, near);
+            high.listNear(zone, near);
+            low.listNear(zone, near);
         }
     }
 

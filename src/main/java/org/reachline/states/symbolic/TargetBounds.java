@@ -35,7 +35,7 @@ final class TargetBounds {
     }
 
     void aim(ZoneSet targets, ClockLayout layout, ZoneAction action) {
-        zones = targets.zones;
+        zones = targets.zones();
         stops = layout.levelStops;
         targetRows = targets.rows;
         boundedRows = targets.timed == WaitEffect.ADDS ? targetRows - 1 : targetRows;

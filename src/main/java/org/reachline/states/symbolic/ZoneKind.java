@@ -115,7 +115,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         long before = result.comparisons();
         int rows = map.rows().length;
         result.clear(rows);
-        for (long[] stored : from.zones) {
+        for (long[] stored : from.zones()) {
             if (guard.count() == 0) {
                 stopping.forEachStopped(
                         mapped.project(stored, from.rows, map.rows(), rows), map.layout().levelStops, addToResult);
@@ -123,7 +123,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
                 stopping.forEachStopped(mapped.project(zone, map.rows(), rows), map.layout().levelStops, addToResult);
             }
         }
-        store.addWork(result.comparisons() - before + (long) from.zones.length * rows);
+        store.addWork(result.comparisons() - before + (long) from.count * rows);
         return store.make(map.layout().id, null, result);
     }
 
@@ -169,8 +169,8 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         if (!action.tests) {
             return map(moments, action.guard, action.image);
         }
-        store.addWork(moments.zones.length);
-        for (long[] stored : moments.zones) {
+        store.addWork(moments.count);
+        for (long[] stored : moments.zones()) {
             if (action.guard.mayMeet(stored, moments.rows) && action.guard.restrict(zone.load(stored, moments.rows))) {
                 return UNIT;
             }
@@ -182,7 +182,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     int moments(int set, ZoneTiming timing, int rows) {
         ZoneSet states = store.get(set);
         result.clear(rows);
-        for (long[] stored : states.zones) {
+        for (long[] stored : states.zones()) {
             waiting.forEachPart(zone.loadWithZeros(stored, states.rows, rows), timing.due, listMoments);
         }
         store.addWork((long) result.count() * rows);
@@ -209,9 +209,9 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         boolean[] found = {false};
         Waiting.Receiver afterRest =
                 (_, _, steps) -> found[0] |= wanted == Rest.ANY || steps == (wanted == Rest.WITH_STEP);
-        for (int index = 0; index < states.zones.length && !found[0]; index++) {
+        for (int index = 0; index < states.count && !found[0]; index++) {
             waiting.forEachPart(
-                    zone.loadWithZeros(states.zones[index], states.rows, timing.momentRows),
+                    zone.loadWithZeros(states.zones()[index], states.rows, timing.momentRows),
                     timing.due,
                     (part, _, ends) -> {
                         if (!ends) {
@@ -219,7 +219,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
                         }
                     });
         }
-        store.addWork((long) states.zones.length * states.rows);
+        store.addWork((long) states.count * states.rows);
         return found[0];
     }
 
@@ -249,7 +249,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     static Interval rangeOf(ZoneSet set, int row) {
         long low = Long.MAX_VALUE;
         long high = Long.MIN_VALUE;
-        for (long[] stored : set.zones) {
+        for (long[] stored : set.zones()) {
             low = Math.min(low, -stored[row]);
             high = Math.max(high, stored[row * set.rows]);
         }
@@ -264,7 +264,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
             return false;
         }
         long[] point = Longs.concat(new long[1], member);
-        return Arrays.stream(states.zones).anyMatch(stored -> Matrices.hasPoint(stored, point, states.rows));
+        return Arrays.stream(states.zones()).anyMatch(stored -> Matrices.hasPoint(stored, point, states.rows));
     }
 
     @Override

@@ -39,7 +39,7 @@ public final class ZoneProbe {
     private int hull(int set) {
         ZoneSet states = store.get(set);
         ZoneUnion hull = new ZoneUnion().clear(states.rows);
-        Arrays.stream(states.zones).forEach(zone -> hull.add(zone, Merging.HULL));
+        Arrays.stream(states.zones()).forEach(zone -> hull.add(zone, Merging.HULL));
         return store.make(states.label, null, hull);
     }
 

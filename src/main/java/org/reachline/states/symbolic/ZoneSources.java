@@ -121,7 +121,7 @@ final class ZoneSources implements SourceFinder {
         begin(rows, timed != null);
         long before = found.comparisons() + targetBounds.work;
         Waiting.Receiver receiver = (_, moments, ends) -> choice.accept(moments, ends);
-        for (long[] stored : states.zones) {
+        for (long[] stored : states.zones()) {
             zone.loadWithZeros(stored, rows, found.rows() + 1);
             if (timed != null) {
                 assignTime(rows + 1, timed == WaitEffect.ADDS ? INFINITY : LONGEST_TIME, timed);
@@ -129,11 +129,11 @@ final class ZoneSources implements SourceFinder {
             waiting.forEachPart(zone, timing.due, receiver);
         }
         boolean all = timed == null && found.count() > 0;
-        for (int index = 0; all && index < states.zones.length; index++) {
-            all = found.covers(states.zones[index]);
+        for (int index = 0; all && index < states.count; index++) {
+            all = found.covers(states.zones()[index]);
         }
 
-        store.addWork(found.comparisons() + targetBounds.work - before + 2L * states.zones.length * rows);
+        store.addWork(found.comparisons() + targetBounds.work - before + 2L * states.count * rows);
         int selected = all ? set : store.make(states.label, timed, found);
         if (timed == WaitEffect.ADDS
                 && selected != EMPTY
@@ -167,7 +167,7 @@ final class ZoneSources implements SourceFinder {
     public int withTime(int set, long time, WaitEffect waits) {
         ZoneSet states = store.get(set);
         found.clear(states.rows + 1);
-        for (long[] stored : states.zones) {
+        for (long[] stored : states.zones()) {
             zone.loadWithZeros(stored, states.rows, states.rows + 1);
             assignTime(states.rows, time, waits);
             found.append(zone.store());

@@ -147,12 +147,12 @@ public final class ZoneCounts {
 
     /** The largest zones stay whole. */
     private List<long[]> piecesOf(ZoneSet set) {
-        List<long[]> known = set.zones.length == 1 ? List.of(set.zones) : pieces.get(set);
+        List<long[]> known = set.count == 1 ? List.of(set.zones()) : pieces.get(set);
         if (known != null) {
             return known;
         }
         List<long[]> disjoint = new ArrayList<>();
-        long[][] bySize = set.zones.clone();
+        long[][] bySize = set.zones().clone();
         Arrays.sort(bySize, Comparator.comparingLong(stored -> -extentOf(stored)));
         done.clear(set.rows);
         for (long[] stored : bySize) {

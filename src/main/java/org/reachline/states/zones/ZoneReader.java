@@ -26,7 +26,7 @@ final class ZoneReader implements SetReader {
             return first == EMPTY ? EMPTY : known.getInt(known.size() - (first - ZoneWriter.SPELLED));
         }
         ZoneSet set = ZoneSet.read(readLabel.getAsInt(), in, workspace);
-        store.addWork((long) set.zones.length * set.rows);
+        store.addWork((long) set.count * set.rows);
         known.add(store.make(set));
         return known.topInt();
     }

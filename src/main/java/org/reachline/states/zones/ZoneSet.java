@@ -1,4 +1,5 @@
 package org.reachline.states.zones;
+import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigInteger;
@@ -20,8 +21,10 @@ public final class ZoneSet {
      */
     public final @Nullable WaitEffect timed;
 
-    /** Callers do not change the array. */
-    public final long[][] zones;
+    public final int count;
+
+/** Is null until it is asked for, if the set began with a tree. Most versions of a large set are only searched. */
+private volatile long @Nullable [][] listed;
 
     /** The number of its members, once any thread has counted them. */
     @Nullable
@@ -34,8 +37,15 @@ public final class ZoneSet {
         this.label = label;
         this.rows = rows;
         this.timed = timed;
-        this.zones = zones;
-    }
+        count = zones.length; listed = zones; }
+
+ZoneSet(int label, int rows, @Nullable WaitEffect timed, ZoneTree tree) { this.label = label; this.rows = rows; this.timed = timed; this.tree = tree; count = tree.count; }
+
+/** Returns its stored zones. Callers do not change the array. */
+public long[][] zones() {
+ long[][] zones = listed;
+ if (zones == null) { zones = new long[count][]; requireNonNull(tree).copyTo(zones, 0); listed = zones; }
+ return zones; }
 
     /** Returns the rows without that of the time. */
     public int clockRows() {
@@ -49,18 +59,17 @@ public final class ZoneSet {
             return HashCommon.mix(label + all.hashSum);
         }
         int hash = label;
-        for (long[] zone : zones) {
+        for (long[] zone : zones()) {
             hash += Matrices.hashOf(zone);
         }
         return HashCommon.mix(hash);
     }
 
     boolean hasSameZones(ZoneSet other) {
-        if (label != other.label || timed != other.timed || zones.length != other.zones.length) {
+        if (label != other.label || timed != other.timed || count != other.count) {
             return false;
         }
-        for (int index = 0; index < zones.length; index++) {
-            if (!Matrices.areEqual(zones[index], other.zones[index])) {
+        long[][] own = zones(); long[][] theirs = other.zones(); for (int index = 0; index < count; index++) { if (!Matrices.areEqual(own[index], theirs[index])) {
                 return false;
             }
         }
@@ -69,12 +78,12 @@ public final class ZoneSet {
 
     /** Gives its zones a mark, and returns the bytes that it takes beside other sets which have been given that. */
     long mark(int mark) {
-        long bytes = 64 + (long) Integer.BYTES * zones.length;
+        long bytes = 64 + (listed == null ? 0 : (long) Integer.BYTES * count);
         ZoneTree all = tree;
         if (all != null) {
             return bytes + all.mark(mark);
         }
-        for (long[] zone : zones) {
+        for (long[] zone : zones()) {
             bytes += Matrices.mark(zone, mark);
         }
         return bytes;
@@ -84,8 +93,8 @@ public final class ZoneSet {
     void write(NumberWriter out) {
         out.write(rows)
                 .write(timed == null ? 0 : timed == WaitEffect.ADDS ? 1 : 2)
-                .write(zones.length);
-        for (long[] zone : zones) {
+                .write(count);
+        for (long[] zone : zones()) {
             for (int i = 0; i < rows; i++) {
                 for (int j = 0; j < i; j++) {
                     long bound = zone[i * rows + j];

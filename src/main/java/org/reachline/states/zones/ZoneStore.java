@@ -73,9 +73,7 @@ public final class ZoneStore implements ClockSets {
         if (zones.count() == 0) {
             return EMPTY;
         }
-        ZoneSet set = new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray()));
-        set.tree = zones.shareTree();
-        return make(set);
+        ZoneTree tree = zones.shareTree(); return make(tree != null && tree.count > ZoneUnion.MOST_LISTED ? new ZoneSet(label, zones.rows(), timed, tree) : new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray())));
     }
 
     /** Large sets do not recur in another order, so they stay as they are. */
@@ -93,8 +91,8 @@ public final class ZoneStore implements ClockSets {
 
     int make(ZoneSet set) {
         young.add(set);
-        youngCells += WORK_PER_SET + (long) set.zones.length * set.rows * set.rows;
-        work += WORK_PER_SET + set.zones.length / 8;
+        youngCells += WORK_PER_SET + (long) Math.min(set.count, ZoneUnion.MOST_LISTED) * set.rows * set.rows;
+        work += WORK_PER_SET;
         return InternedZones.LIMIT + young.size() - 1;
     }
 
@@ -120,7 +118,7 @@ public final class ZoneStore implements ClockSets {
 
     @Override
     public long weight(int set) {
-        return set == EMPTY ? 0 : get(set).zones.length;
+        return set == EMPTY ? 0 : get(set).count;
     }
 
     @Override
@@ -143,7 +141,7 @@ public final class ZoneStore implements ClockSets {
     private boolean addToResult(ZoneSet known, ZoneSet offered, Merging merging) {
         result.load(known);
         boolean any = false;
-        for (long[] added : offered.zones) {
+        for (long[] added : offered.zones()) {
             any |= result.add(added, merging);
         }
         return any;
@@ -171,7 +169,7 @@ public final class ZoneStore implements ClockSets {
             return ClockSets.pair(intern(known), EMPTY);
         }
         int union = intern(make(before.label, before.timed, result));
-        long[][] fresh = freshWanted ? result.unsettled() : get(union).zones;
+        if (!freshWanted) { return ClockSets.pair(union, union); } long[][] fresh = result.unsettled();
         return ClockSets.pair(
                 union,
                 fresh.length == result.count()
@@ -184,12 +182,12 @@ public final class ZoneStore implements ClockSets {
         ZoneSet own = get(set);
         operand.load(get(other));
         result.clear(own.rows);
-        for (long[] part : own.zones) {
+        for (long[] part : own.zones()) {
             if (!operand.holdsInOne(part)) {
                 result.append(part);
             }
         }
-        return result.count() == own.zones.length ? set : make(own.label, own.timed, result);
+        return result.count() == own.count ? set : make(own.label, own.timed, result);
     }
 
     @Override
@@ -202,11 +200,11 @@ public final class ZoneStore implements ClockSets {
         operand.load(filter);
         result.clear(own.rows);
         boolean changed = false;
-        for (long[] part : own.zones) {
+        for (long[] part : own.zones()) {
             if (own.timed != null) {
                 changed = true;
-                work += (long) filter.zones.length * own.rows;
-                for (long[] allowed : filter.zones) {
+                work += (long) filter.count * own.rows;
+                for (long[] allowed : filter.zones()) {
                     if (zone.load(part, own.rows).intersect(allowed, filter.rows)) {
                         result.add(zone, Merging.COVER);
                     }
@@ -231,7 +229,7 @@ public final class ZoneStore implements ClockSets {
         operand.load(get(taken.timed == null ? other : lasting(other, 0)));
         result.clear(own.rows);
         boolean changed = false;
-        for (long[] part : own.zones) {
+        for (long[] part : own.zones()) {
             if (operand.meets(part)) {
                 changed = true;
                 operand.forEachOutside(part, piece -> result.add(piece, Merging.COVER));
@@ -249,7 +247,7 @@ public final class ZoneStore implements ClockSets {
         }
         ZoneSet own = get(part);
         operand.load(own);
-        for (long[] wanted : get(whole).zones) {
+        for (long[] wanted : get(whole).zones()) {
             if (!operand.covers(wanted)) {
                 return false;
             }
@@ -265,7 +263,7 @@ public final class ZoneStore implements ClockSets {
             firstRows = IntStream.range(0, last).toArray();
         }
         result.clear(last);
-        for (long[] part : own.zones) {
+        for (long[] part : own.zones()) {
             zone.load(part, own.rows);
             if (own.timed == WaitEffect.ADDS ? zone.atMost(last, -time) : zone.atLeast(last, time)) {
                 result.add(projected.project(zone, firstRows, last), Merging.COVER);
@@ -278,7 +276,7 @@ public final class ZoneStore implements ClockSets {
     public int restrict(int set, RowBounds bounds) {
         ZoneSet own = get(set);
         result.clear(own.rows);
-        for (long[] part : own.zones) {
+        for (long[] part : own.zones()) {
             if (bounds.mayMeet(part, own.rows) && bounds.restrict(zone.load(part, own.rows))) {
                 result.append(zone.store());
             }

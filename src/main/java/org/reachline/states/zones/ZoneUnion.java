@@ -74,13 +74,13 @@ public final class ZoneUnion {
     /** Does the same with the zones of a set. */
     @CanIgnoreReturnValue
     public ZoneUnion load(ZoneSet set) {
-        if (set.zones.length <= MOST_LISTED) {
-            return load(set.zones, set.rows);
+        if (set.count <= MOST_LISTED) {
+            return load(set.zones(), set.rows);
         }
         clear(set.rows);
         tree = set.tree;
         if (tree == null) {
-            tree = new ZoneTree(owner(), rows, set.zones.clone(), 0, set.zones.length);
+            tree = new ZoneTree(owner(), rows, set.zones().clone(), 0, set.count);
             set.tree = shareTree();
         }
         return this;

@@ -70,7 +70,7 @@ class ZoneAlgebraTest {
             Set<List<Long>> points = RandomZones.pointsOf(offered.toArray(), 3);
             points.removeAll(expected.get(earlier));
             assertThat(points.isEmpty()
-                            || RandomZones.pointsOf(store.get(ClockSets.newOf(added)).zones, 3)
+                            || RandomZones.pointsOf(store.get(ClockSets.newOf(added)).zones(), 3)
                                     .containsAll(points))
                     .isTrue();
             points.addAll(expected.get(earlier));
@@ -79,7 +79,7 @@ class ZoneAlgebraTest {
         }
         assertThat(store.weight(versions.getLast())).isGreaterThan(5 * ZoneUnion.MOST_LISTED);
         for (int index = 1; index < versions.size(); index += 7) {
-            assertThat(RandomZones.pointsOf(store.get(versions.get(index)).zones, 3)
+            assertThat(RandomZones.pointsOf(store.get(versions.get(index)).zones(), 3)
                             .equals(expected.get(index)))
                     .isTrue();
             assertThat(store.size(versions.get(index)))

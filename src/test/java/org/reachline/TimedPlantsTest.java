@@ -1,5 +1,8 @@
 package org.reachline;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +15,7 @@ import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
@@ -73,6 +77,28 @@ class TimedPlantsTest {
                     Outcomes.assertAgree(task, expected, canonical.restore(outcome), method.name());
                 }
             }
+        }
+    }
+
+    /** Any clock may be reset at any moment. So the states are all values with some 0, and each of all values is a moment with an edge for each clock. */
+    @ParameterizedTest
+    @CsvSource({"1000, 1", "1000000, 3", "2147483646, 1"})
+    void longTimersAreCountedExactlyPastEveryLimitOfStates(int window, int threads, @TempDir Path folder) {
+        Task task = Task.of(Models.parse("""
+     module Lamp { place lit = 1  transition blink : lit[0, %d] -> lit }
+     configuration Line { instance a : Lamp  instance b : Lamp  instance c : Lamp  instance d : Lamp  instance e : Lamp }
+     """.formatted(window)));
+        try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1 << 30), new TaskSpaces())) {
+            Share share = explorer.start(CanonicalTask.of(task).bytes(), CheckOptions.DEFAULT, threads)
+                    .outcome()
+                    .join()
+                    .shares()
+                    .getFirst();
+
+            BigInteger moments = BigInteger.valueOf(window + 1L).pow(5);
+            assertThat(share.states())
+                    .isEqualTo(moments.subtract(BigInteger.valueOf(window).pow(5)));
+            assertThat(share.edges()).isEqualTo(moments.multiply(BigInteger.valueOf(5)));
         }
     }
 

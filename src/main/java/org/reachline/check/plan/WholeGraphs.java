@@ -25,8 +25,10 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Fingerprints;
+import org.reachline.semantics.step.Nets;
 import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.PartStore;
+import org.reachline.states.symbolic.ClockSetKind;
 
 /**
  * Publishes and finds the manifests of whole graphs. That of a task serves every task with the same {@link TaskDynamics}. That of a model
@@ -34,6 +36,7 @@ import org.reachline.states.part.PartStore;
  */
 public final class WholeGraphs implements GraphShelf {
     private static final byte[] OF_TASK = "task ".getBytes(US_ASCII);
+    private static final byte[] OF_ZONES = "zones ".getBytes(US_ASCII);
     private static final byte[] OF_MODEL = "model ".getBytes(US_ASCII);
 
     private final PartStore store;
@@ -49,7 +52,7 @@ public final class WholeGraphs implements GraphShelf {
 
     @Override
     public Optional<GraphManifest> graphFor(Task task, CheckOptions options) {
-        return Planner.mayShareResults(options) ? of(task).or(() -> fromCore(task)) : Optional.empty();
+        return Planner.mayShareResults(options) ? ofAnyKind(task).or(() -> fromCore(task)) : Optional.empty();
     }
 
     private Optional<GraphManifest> fromCore(Task task) {
@@ -57,16 +60,26 @@ public final class WholeGraphs implements GraphShelf {
         return fringed.core().flatMap(this::of).flatMap(graph -> fringed.graph(graph, store));
     }
 
-    /** Returns a task's graph, in its own indexes. */
+    /** Returns a task's graph of diagrams, in its own indexes. */
     public Optional<GraphManifest> of(Task task) {
+        return of(OF_TASK, dynamicsOf(task));
+    }
+
+    private Optional<GraphManifest> ofAnyKind(Task task) {
         TaskDynamics dynamics = dynamicsOf(task);
-        return store.manifest(Bytes.concat(OF_TASK, dynamics.bytes()))
+        Optional<GraphManifest> zones =
+                ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES ? of(OF_ZONES, dynamics) : Optional.empty();
+        return zones.or(() -> of(OF_TASK, dynamics));
+    }
+
+    private Optional<GraphManifest> of(byte[] kind, TaskDynamics dynamics) {
+        return store.manifest(Bytes.concat(kind, dynamics.bytes()))
                 .map(manifest -> restore(manifest, dynamics.numbering(), own -> own));
     }
 
     /** Whether a task's graph is there with all its parts. */
     boolean holds(Task task) {
-        return of(task).filter(store::holds).isPresent();
+        return ofAnyKind(task).filter(store::holds).isPresent();
     }
 
     /** Publishes a model's graph, if each of the tasks that cover it has one. Returns false if the store refuses it. */
@@ -124,7 +137,9 @@ public final class WholeGraphs implements GraphShelf {
     /** Publishes the graph of a task, whose parts are durable. */
     void keep(Task task, GraphManifest manifest) {
         TaskDynamics dynamics = dynamicsOf(task);
-        store.putManifest(Bytes.concat(OF_TASK, dynamics.bytes()), canonical(manifest, dynamics.numbering()));
+        store.putManifest(
+                Bytes.concat(manifest.ofZones() ? OF_ZONES : OF_TASK, dynamics.bytes()),
+                canonical(manifest, dynamics.numbering()));
     }
 
     private void keep(CanonicalTask task, GraphManifest original) {

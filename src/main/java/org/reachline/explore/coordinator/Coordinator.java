@@ -36,6 +36,7 @@ import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
+import org.reachline.states.part.GraphManifest;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
@@ -162,8 +163,12 @@ public final class Coordinator extends Actor {
         if (!searching) {
             return;
         }
-        if (manifest.ranges().isEmpty() && kept.graph().isEmpty()) {
-            byte[] suiting = session.space().encodingFor(options, manifest.encoding());
+        if (manifest.ranges().isEmpty()
+                && kept.graph().map(GraphManifest::ofZones).orElse(true)) {
+            byte[] suiting = session.space()
+                    .encodingFor(
+                            kept.graph().isEmpty() ? options : options.keepingGraph(CheckOptions.Method.ZONES),
+                            manifest.encoding());
             if (!Arrays.equals(suiting, manifest.encoding())) {
                 startFrom(Manifest.empty(suiting));
                 return;

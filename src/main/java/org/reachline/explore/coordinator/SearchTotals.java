@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ import org.reachline.states.part.PartName;
 
 /** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
 final class SearchTotals {
+    /** A larger count is reported as this much work, so that the work of a whole night still adds up in a long. */
+    private static final BigInteger MOST_REPORTED_STATES = BigInteger.TEN.pow(15);
+
     private final SightingLog sightings = new SightingLog();
     private final List<List<Tally>> tallies = new ArrayList<>();
     private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
@@ -259,8 +263,17 @@ final class SearchTotals {
                 true);
     }
 
+    /** Once it is counted, that is in states, also where the search has counted zones. */
     Work work() {
-        return new Work(latest.totalStates(), 0, 0, 0, resumedStates(), networkBytes);
+        BigInteger counted =
+                tallies.stream().flatMap(List::stream).map(Tally::states).reduce(BigInteger.ZERO, BigInteger::add);
+        return new Work(
+                Math.max(latest.totalStates(), counted.min(MOST_REPORTED_STATES).longValue()),
+                0,
+                0,
+                0,
+                resumedStates(),
+                networkBytes);
     }
 
     /** Returns the work of a run that has taken the states of so many configurations from a kept graph. */

@@ -1,7 +1,6 @@
 package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -372,9 +371,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<PackedPart> parts() {
-        if (!graph.sets().areDiagrams()) {
-            return Collections.emptyIterator();
-        }
+
         team.resize(countingThreads);
         return new TimedParts(team, store, memory.heldBytes());
     }

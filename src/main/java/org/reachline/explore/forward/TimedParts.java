@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StretchCursor;
 import org.reachline.explore.tables.TableStretch;
+import org.reachline.states.part.ClockDiagrams;
 import org.reachline.states.part.GraphPartCutter;
 import org.reachline.states.part.PackedPart;
+import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.SetDiagrams;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -53,16 +55,18 @@ final class TimedParts extends AbstractIterator<PackedPart> {
     private static GraphPartCutter cutterOf(SetGraph graph, StretchCursor cursor, int mostUnits) {
         MarkingCodec codec = graph.codec();
         LongMarkings longs = new LongMarkings(codec);
-        return new GraphPartCutter(
+        LabelledSets sets = graph.sets();
+        GraphPartCutter parts = new GraphPartCutter(
                 cutter -> cursor.giveNext(next -> cutter.add(
                         codec.configurationOf(next.table.cells, next.slot),
                         longs.of(next.table.cells, next.slot),
                         next.visited())),
-                new SetDiagrams(graph.sets().diagrams(), graph.sets().layouts()),
+                sets.areDiagrams() ? new SetDiagrams(sets.diagrams(), sets.layouts()) : ClockDiagrams.UNTIMED,
                 longs::fieldsOf,
                 configuration -> Arrays.stream(codec.order().places(configuration))
                         .filter(place -> codec.nets().get(configuration).stop(place) > 0)
                         .toArray(),
                 mostUnits);
+        return sets.areDiagrams() ? parts : parts.withZones(sets::pieceOf);
     }
 }

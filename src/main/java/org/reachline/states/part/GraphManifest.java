@@ -70,6 +70,11 @@ public record GraphManifest(List<Section> sections, int owners) {
         return sections.stream().mapToLong(Section::states).reduce(0, Math::addExact);
     }
 
+    /** Whether its sets are zones, which can be loaded but not numbered. */
+    public boolean ofZones() {
+        return parts().stream().anyMatch(PartName::ofZones);
+    }
+
     public List<PartName> parts() {
         return sections.stream().flatMap(section -> section.parts().stream()).toList();
     }

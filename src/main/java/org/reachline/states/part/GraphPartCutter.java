@@ -1,6 +1,7 @@
 package org.reachline.states.part;
 
 import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +40,7 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
     private final Queue<PackedPart> finished = new ArrayDeque<>();
     private long units;
     private boolean fed;
+    private @Nullable IntFunction<ZonePiece> spellZones;
 
     /** Gives an owner's markings, each once. */
     @FunctionalInterface
@@ -65,6 +67,12 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
         this.mostUnits = mostUnits;
     }
 
+    /** Has it take the owner's sets to be zones, which a function spells out, in place of its diagrams. It has not begun. */
+    public GraphPartCutter withZones(IntFunction<ZonePiece> spell) {
+        spellZones = spell;
+        return this;
+    }
+
     /** Returns the size of parts for an owner whose tables take so much memory. */
     public static int unitsFor(long tableBytes) {
         return Math.clamp(tableBytes / TABLE_BYTES_PER_UNIT, LEAST_UNITS, MOST_UNITS);
@@ -81,7 +89,7 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
             Interruption.poll();
             to = from + Math.min(sorted.size() - from, Math.ceilDiv(mostUnits, sorted.words()));
             PartMarkings markings = PartMarkings.of(new PackedRows(sorted, from, to), _ -> set, levels);
-            parts.add(PackedPart.of(new GraphPart(configuration, new int[0], markings, sets)));
+            parts.add(PackedPart.of(new GraphPart(configuration, new int[0], markings, sets, List.of())));
         }
         return parts;
     }
@@ -94,7 +102,8 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
             drafts.put(configuration, draft);
         }
         long before = draft.units();
-        draft.markings.add(marking, draft.copier.applyAsInt(set));
+        draft.markings.add(
+                marking, spellZones == null ? draft.copier.applyAsInt(set) : draft.copyZones(set, spellZones));
         units += draft.units() - before;
         if (units >= mostUnits) {
             finish(Collections.max(drafts.values(), Comparator.comparingLong(Draft::units)));
@@ -120,7 +129,8 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
                 draft.configuration,
                 timedPlaces.apply(draft.configuration),
                 PartMarkings.of(draft.markings, row -> (int) draft.markings.numberOf(row), draft.levels),
-                draft.sets)));
+                draft.sets,
+                draft.zones)));
     }
 
     /** The part that a configuration's next marking joins. */
@@ -128,6 +138,9 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
         final int configuration;
         final PartDiagrams sets = new PartDiagrams();
         final IntUnaryOperator copier = sets.copierFrom(diagrams);
+        final List<ZonePiece> zones = new ArrayList<>();
+        final Int2IntOpenHashMap zoneNumbers = new Int2IntOpenHashMap();
+        long zoneUnits;
         final List<PackedField> levels;
         final PackedRows markings;
 
@@ -138,8 +151,16 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
             markings = new PackedRows(levels, words, true, new MemoryAccount(new MemoryPool(Long.MAX_VALUE)));
         }
 
+        int copyZones(int set, IntFunction<ZonePiece> spell) {
+            return zoneNumbers.computeIfAbsent(set, (int _) -> {
+                zones.add(spell.apply(set));
+                zoneUnits += 2 + zones.getLast().zones().length / Long.BYTES;
+                return zones.size() - 1;
+            });
+        }
+
         long units() {
-            return sets.branchCount() + (long) markings.size() * markings.words();
+            return zoneUnits + sets.branchCount() + (long) markings.size() * markings.words();
         }
     }
 }

@@ -15,7 +15,8 @@ public record PackedPart(PartName name, byte[] bytes) {
                         part.states(),
                         part.markings().size(),
                         part.sets().branchCount(),
-                        part.markings().widths()),
+                        part.markings().widths(),
+                        !part.zones().isEmpty()),
                 bytes);
     }
 

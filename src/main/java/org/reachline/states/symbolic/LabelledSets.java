@@ -10,7 +10,9 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.DiagramSets;
 import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.part.ZonePiece;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.zones.ZoneStore;
 
 /**
  * Sets of a marking's clock values, each labelled with its {@link ClockLayout}. Markings share
@@ -299,5 +301,11 @@ public final class LabelledSets {
 
     ClockLayout layoutOf(int set) {
         return layouts.get(sets.labelOf(set));
+    }
+
+    /** Returns a set as a part holds it. The sets are zones. */
+    public ZonePiece pieceOf(int set) {
+        ZoneStore zones = (ZoneStore) sets;
+        return new ZonePiece(layoutOf(set).levels, zones.get(set).count, zones.spell(set));
     }
 }

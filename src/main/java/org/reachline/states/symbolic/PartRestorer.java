@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.step.IndexedNet;
@@ -16,6 +17,7 @@ import org.reachline.states.part.PlacedPart;
 import org.reachline.states.symbolic.marking.Fields;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.symbolic.marking.MarkingField;
+import org.reachline.states.zones.ZoneStore;
 
 /** Gives the states of a part as the packed markings and interned sets of a {@link SetGraph}. Use once, and with no collection meanwhile. */
 public final class PartRestorer {
@@ -23,7 +25,10 @@ public final class PartRestorer {
 
     private final PlacedPart placed;
     private final IndexedNet net;
-    private final PartLoader loader;
+    private final LabelledSets sets;
+
+    /** Is null if the part and the graph hold zones. */
+    private final @Nullable PartLoader loader;
 
     /** The timed places in the part's order, which may differ from the graph's. */
     private final int[] timedPlaces;
@@ -38,9 +43,11 @@ public final class PartRestorer {
         codec = graph.codec();
 
         net = codec.nets().get(placed.configuration());
-        DiagramKind kind = graph.sets().diagramKind();
-        loader = new PartLoader(
-                kind.sets, kind.layouts, kind.conversions, placed.part().sets());
+        sets = graph.sets();
+        loader = sets.kind instanceof DiagramKind kind
+                ? new PartLoader(
+                        kind.sets, kind.layouts, kind.conversions, placed.part().sets())
+                : null;
         timedPlaces = placed.timedPlaces();
         sameOrder = Arrays.equals(timedPlaces, inGraphOrder(timedPlaces));
     }
@@ -88,12 +95,22 @@ public final class PartRestorer {
     private int load(int set, int[] clockPlaces) {
         Interruption.poll();
         int[] ordered = inGraphOrder(clockPlaces);
-        int[] levels = placed.part().sets().levelsOf(set);
+        int[] levels = loader == null
+                ? placed.part().zones().get(set).levels()
+                : placed.part().sets().levelsOf(set);
         int[] orderedLevels = Arrays.stream(ordered)
                 .map(place -> levels[Ints.indexOf(clockPlaces, place)])
                 .toArray();
         long[] stops = Arrays.stream(ordered).mapToLong(net::stop).toArray();
-        return loader.load(set, stops, orderedLevels, orderedLevels);
+        if (loader != null) {
+            return loader.load(set, stops, orderedLevels, orderedLevels);
+        }
+        ZoneStore store = (ZoneStore) sets.store();
+        int zones = store.intern(store.read(
+                sets.layouts().of(stops, orderedLevels).id,
+                placed.part().zones().get(set).zones()));
+        store.tidy();
+        return zones;
     }
 
     private int[] clockPlaces(int[] tokens) {

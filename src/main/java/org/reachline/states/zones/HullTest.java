@@ -1,7 +1,6 @@
 package org.reachline.states.zones;
-import java.util.stream.Stream;
 
-import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * Tells whether the hull of two zones has only points that are known. Most hulls have a corner outside, so it tries corners before it cuts.
@@ -14,9 +13,10 @@ final class HullTest {
     private final Subtraction known;
 
     /** The latest points that were found not to be known. The next hull often has one of them too. */
-    private final Separation[] holes = Stream.generate(Separation::new).limit(MOST_HOLES).toArray(Separation[]::new);
+    private final Separation[] holes =
+            Stream.generate(Separation::new).limit(MOST_HOLES).toArray(Separation[]::new);
 
-private Separation candidate = new Separation();
+    private Separation candidate = new Separation();
 
     private int holeCount;
     private long[] corner = {};
@@ -35,7 +35,6 @@ private Separation candidate = new Separation();
         if (corner.length < rows) {
             corner = new long[rows];
             sides = new int[2 * rows * rows];
-            
         }
     }
 
@@ -128,7 +127,13 @@ private Separation candidate = new Separation();
     }
 
     private boolean isHole(int rows) {
-        candidate.aimAtPoint(corner, rows); if (known.anyMeets(candidate)) { return false; } Separation oldest = holes[holeCount % MOST_HOLES]; holes[holeCount++ % MOST_HOLES] = candidate; candidate = oldest;
+        candidate.aimAtPoint(corner, rows);
+        if (known.anyMeets(candidate)) {
+            return false;
+        }
+        Separation oldest = holes[holeCount % MOST_HOLES];
+        holes[holeCount++ % MOST_HOLES] = candidate;
+        candidate = oldest;
         return true;
     }
 }

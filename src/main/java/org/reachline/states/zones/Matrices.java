@@ -94,9 +94,12 @@ public final class Matrices {
         return false;
     }
 
-/** Whether two matrices have a cell whose sum is negative. It takes no branch, so that the compiler can use vector instructions. */
-static boolean anySumIsNegative(long[] one, long[] other, int cells) {
- long signs = 0;
- for (int cell = 0; cell < cells; cell++) { signs |= one[cell] + other[cell]; }
- return signs < 0; }
+    /** Whether two matrices have a cell whose sum is negative. It takes no branch, so that the compiler can use vector instructions. */
+    static boolean anySumIsNegative(long[] one, long[] other, int cells) {
+        long signs = 0;
+        for (int cell = 0; cell < cells; cell++) {
+            signs |= one[cell] + other[cell];
+        }
+        return signs < 0;
+    }
 }

@@ -5,21 +5,36 @@ package org.reachline.states.zones;
  * pass over two arrays, which is three times as fast. One thread uses it at a time.
  */
 final class Separation {
- private long[] transposed = {};
- private int cells;
+    private long[] transposed = {};
+    private int cells;
 
- void aimAtZone(long[] matrix, int rows, long gap) {
-  resize(rows);
-  for (int i = 0; i < rows; i++) { for (int j = 0; j < rows; j++) { transposed[i * rows + j] = matrix[j * rows + i] + gap; } }
- }
+    void aimAtZone(long[] matrix, int rows, long gap) {
+        resize(rows);
+        for (int i = 0; i < rows; i++) {
+            for (int j = 0; j < rows; j++) {
+                transposed[i * rows + j] = matrix[j * rows + i] + gap;
+            }
+        }
+    }
 
- /** A zone is apart from a point just if it lacks it. */
- void aimAtPoint(long[] point, int rows) {
-  resize(rows);
-  for (int i = 0; i < rows; i++) { for (int j = 0; j < rows; j++) { transposed[i * rows + j] = point[j] - point[i]; } }
- }
+    /** A zone is apart from a point just if it lacks it. */
+    void aimAtPoint(long[] point, int rows) {
+        resize(rows);
+        for (int i = 0; i < rows; i++) {
+            for (int j = 0; j < rows; j++) {
+                transposed[i * rows + j] = point[j] - point[i];
+            }
+        }
+    }
 
- boolean isApart(long[] matrix) { return Matrices.anySumIsNegative(transposed, matrix, cells); }
+    boolean isApart(long[] matrix) {
+        return Matrices.anySumIsNegative(transposed, matrix, cells);
+    }
 
- private void resize(int rows) { cells = rows * rows; if (transposed.length < cells) { transposed = new long[cells]; } }
+    private void resize(int rows) {
+        cells = rows * rows;
+        if (transposed.length < cells) {
+            transposed = new long[cells];
+        }
+    }
 }

@@ -13,7 +13,8 @@ final class Subtraction {
     /** How many pairs of zones it has compared. */
     long comparisons;
 
-    private final ZoneStack pieces = new ZoneStack(); private final Separation separation = new Separation();
+    private final ZoneStack pieces = new ZoneStack();
+    private final Separation separation = new Separation();
 
     /** The others, and above them, for each depth, those that may meet its piece. */
     private long[][] stack = new long[16][];
@@ -74,7 +75,11 @@ final class Subtraction {
         int end = top;
         long fewestSides = Long.MAX_VALUE;
         int best = 0;
-        if (from == end) { return receiver.test(piece); } comparisons += end - from; separation.aimAtZone(cells, piece.size, 0);
+        if (from == end) {
+            return receiver.test(piece);
+        }
+        comparisons += end - from;
+        separation.aimAtZone(cells, piece.size, 0);
         for (int index = from; index < end; index++) {
             long[] other = stack[index];
             if (!separation.isApart(other)) {
@@ -100,23 +105,37 @@ final class Subtraction {
         return going;
     }
 
-    private static long sidesCutting(long[] other, long[] cells, int count) { long sides = 0; for (int cell = 0; cell < count; cell++) { sides += (other[cell] - cells[cell]) >>> 63; } return sides; }
+    private static long sidesCutting(long[] other, long[] cells, int count) {
+        long sides = 0;
+        for (int cell = 0; cell < count; cell++) {
+            sides += (other[cell] - cells[cell]) >>> 63;
+        }
+        return sides;
+    }
 
-/** Returns the cell in which a piece passes another zone furthest, or 0 if it lies within that. */
-private static int deepestSide(long[] other, long[] cells, int count) {
- long most = 0;
- for (int cell = 0; cell < count; cell++) { most = Math.max(most, cells[cell] - other[cell]); }
- int deepest = 0;
- while (cells[deepest] - other[deepest] != most) { deepest++; }
- return deepest; }
+    /** Returns the cell in which a piece passes another zone furthest, or 0 if it lies within that. */
+    private static int deepestSide(long[] other, long[] cells, int count) {
+        long most = 0;
+        for (int cell = 0; cell < count; cell++) {
+            most = Math.max(most, cells[cell] - other[cell]);
+        }
+        int deepest = 0;
+        while (cells[deepest] - other[deepest] != most) {
+            deepest++;
+        }
+        return deepest;
+    }
 
-/** Passes on the part of a piece beyond each side of one other, the deepest first. */
+    /** Passes on the part of a piece beyond each side of one other, the deepest first. */
     private boolean cutBy(long[] other, int depth, int from, Predicate<Zone> receiver) {
         Zone piece = pieces.at(depth);
         int rows = piece.size;
         while (true) {
-            int deepest = deepestSide(other, piece.cells, rows * rows); if (deepest == 0) { return true; }
-int i = deepest / rows;
+            int deepest = deepestSide(other, piece.cells, rows * rows);
+            if (deepest == 0) {
+                return true;
+            }
+            int i = deepest / rows;
             int j = deepest - i * rows;
             pieces.at(depth + 1).load(piece).constrain(j, i, -other[deepest] - 1);
             if (!cut(depth + 1, from, receiver)) {

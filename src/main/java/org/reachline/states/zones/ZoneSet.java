@@ -1,4 +1,5 @@
 package org.reachline.states.zones;
+
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -23,8 +24,8 @@ public final class ZoneSet {
 
     public final int count;
 
-/** Is null until it is asked for, if the set began with a tree. Most versions of a large set are only searched. */
-private volatile long @Nullable [][] listed;
+    /** Is null until it is asked for, if the set began with a tree. Most versions of a large set are only searched. */
+    private volatile long @Nullable [][] listed;
 
     /** The number of its members, once any thread has counted them. */
     @Nullable
@@ -37,15 +38,28 @@ private volatile long @Nullable [][] listed;
         this.label = label;
         this.rows = rows;
         this.timed = timed;
-        count = zones.length; listed = zones; }
+        count = zones.length;
+        listed = zones;
+    }
 
-ZoneSet(int label, int rows, @Nullable WaitEffect timed, ZoneTree tree) { this.label = label; this.rows = rows; this.timed = timed; this.tree = tree; count = tree.count; }
+    ZoneSet(int label, int rows, @Nullable WaitEffect timed, ZoneTree tree) {
+        this.label = label;
+        this.rows = rows;
+        this.timed = timed;
+        this.tree = tree;
+        count = tree.count;
+    }
 
-/** Returns its stored zones. Callers do not change the array. */
-public long[][] zones() {
- long[][] zones = listed;
- if (zones == null) { zones = new long[count][]; requireNonNull(tree).copyTo(zones, 0); listed = zones; }
- return zones; }
+    /** Returns its stored zones. Callers do not change the array. */
+    public long[][] zones() {
+        long[][] zones = listed;
+        if (zones == null) {
+            zones = new long[count][];
+            requireNonNull(tree).copyTo(zones, 0);
+            listed = zones;
+        }
+        return zones;
+    }
 
     /** Returns the rows without that of the time. */
     public int clockRows() {
@@ -69,7 +83,10 @@ public long[][] zones() {
         if (label != other.label || timed != other.timed || count != other.count) {
             return false;
         }
-        long[][] own = zones(); long[][] theirs = other.zones(); for (int index = 0; index < count; index++) { if (!Matrices.areEqual(own[index], theirs[index])) {
+        long[][] own = zones();
+        long[][] theirs = other.zones();
+        for (int index = 0; index < count; index++) {
+            if (!Matrices.areEqual(own[index], theirs[index])) {
                 return false;
             }
         }

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.store.NumberReader;
+import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.FrozenSets;
 import org.reachline.states.clocks.SetFreezer;
@@ -73,7 +75,11 @@ public final class ZoneStore implements ClockSets {
         if (zones.count() == 0) {
             return EMPTY;
         }
-        ZoneTree tree = zones.shareTree(); return make(tree != null && tree.count > ZoneUnion.MOST_LISTED ? new ZoneSet(label, zones.rows(), timed, tree) : new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray())));
+        ZoneTree tree = zones.shareTree();
+        return make(
+                tree != null && tree.count > ZoneUnion.MOST_LISTED
+                        ? new ZoneSet(label, zones.rows(), timed, tree)
+                        : new ZoneSet(label, zones.rows(), timed, sorted(zones.toArray())));
     }
 
     /** Large sets do not recur in another order, so they stay as they are. */
@@ -169,7 +175,10 @@ public final class ZoneStore implements ClockSets {
             return ClockSets.pair(intern(known), EMPTY);
         }
         int union = intern(make(before.label, before.timed, result));
-        if (!freshWanted) { return ClockSets.pair(union, union); } long[][] fresh = result.unsettled();
+        if (!freshWanted) {
+            return ClockSets.pair(union, union);
+        }
+        long[][] fresh = result.unsettled();
         return ClockSets.pair(
                 union,
                 fresh.length == result.count()
@@ -367,5 +376,17 @@ public final class ZoneStore implements ClockSets {
     @Override
     public void leave() {
         dropYoung();
+    }
+
+    /** Spells a set out without its label, for another store. */
+    public byte[] spell(int set) {
+        NumberWriter out = new NumberWriter();
+        get(set).write(out);
+        return out.toBytes();
+    }
+
+    /** Returns the set that was spelled out, with a label. */
+    public int read(int label, byte[] spelled) {
+        return make(ZoneSet.read(label, new NumberReader(spelled), zone));
     }
 }

@@ -23,7 +23,8 @@ public final class ZoneUnion {
 
     private final Subtraction others = new Subtraction();
     private final HullTest hullTest = new HullTest(others);
-    private final Zone offered = new Zone(); private final Separation separation = new Separation();
+    private final Zone offered = new Zone();
+    private final Separation separation = new Separation();
     private final ZoneList near = new ZoneList();
 
     /** All its zones, the settled ones first. With a tree, they are only those that came after it was settled, and some may have been dropped. */
@@ -197,7 +198,11 @@ public final class ZoneUnion {
     }
 
     private void listNear(long[] zone, long gap) {
-        near.count = 0; if (count() == 0) { return; } separation.aimAtZone(zone, rows, gap);
+        near.count = 0;
+        if (count() == 0) {
+            return;
+        }
+        separation.aimAtZone(zone, rows, gap);
         if (tree == null) {
             near.addNear(separation, listed.zones, listed.count);
         } else {

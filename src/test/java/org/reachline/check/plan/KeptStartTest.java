@@ -26,6 +26,7 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Work;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.PlainVerdicts;
@@ -84,6 +85,32 @@ class KeptStartTest {
     }
 
     @Test
+    void aGraphOfZonesIsKeptForNewClaimsButNotForAnExport() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+     module Arm(lo, hi) { place out = 1, back  transition go : out[lo, hi] -> back  transition home : back[700, 900] -> out }
+     configuration A { instance a : Arm(1200, 1733)  instance b : Arm(2100, 2950)  instance c : Arm(400, 1000) }
+     property cycle : a.out leads to a.back within 2000
+     property meets : AG EF (a.back and b.back and c.back)
+     """));
+        byte[] plain = CanonicalTask.of(Task.of(parsed.model())).bytes();
+        Exploration search = explorer.start(plain, CheckOptions.DEFAULT.keepingGraph(CheckOptions.Method.AUTO), 2);
+        Outcome searched = search.outcome().join();
+        graphs.keep(CanonicalTask.decode(plain), search.keptGraph().orElseThrow());
+        CanonicalTask asking = CanonicalTask.of(
+                new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim)));
+
+        Outcome outcome = asking.restore(explorer.start(asking.bytes(), CheckOptions.DEFAULT, 3)
+                .outcome()
+                .join());
+
+        assertThat(outcome.work().exploredStates()).isZero();
+        assertThat(outcome.shares()).isEqualTo(searched.shares());
+        assertThat(outcome.verdicts()).allMatch(Verdict::holds);
+        assertThat(outcome.verdicts().getFirst().value()).isEqualTo(1733);
+        assertThat(graphs.of(CanonicalTask.decode(plain))).isEmpty();
+    }
+
+    @Test
     void aGraphThatIsLargerThanTheMemoryIsLoadedOntoTheDisk() {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Order { place todo = 50, done  anytime transition make : todo -> done }
@@ -123,7 +150,8 @@ class KeptStartTest {
                                                 section.states(),
                                                 1,
                                                 1,
-                                                section.parts().getFirst().widths()))))
+                                                section.parts().getFirst().widths(),
+                                                false))))
                                 .toList(),
                         1));
         byte[] bytes = CanonicalTask.of(asking).bytes();

@@ -70,7 +70,8 @@ class ZoneAlgebraTest {
             Set<List<Long>> points = RandomZones.pointsOf(offered.toArray(), 3);
             points.removeAll(expected.get(earlier));
             assertThat(points.isEmpty()
-                            || RandomZones.pointsOf(store.get(ClockSets.newOf(added)).zones(), 3)
+                            || RandomZones.pointsOf(
+                                            store.get(ClockSets.newOf(added)).zones(), 3)
                                     .containsAll(points))
                     .isTrue();
             points.addAll(expected.get(earlier));

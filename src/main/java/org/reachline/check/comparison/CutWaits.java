@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.reachline.decide.Question;
 import org.reachline.model.Claim;
 import org.reachline.model.Property;
 import org.reachline.model.Switch;
@@ -20,11 +19,12 @@ import org.reachline.property.WaitCarrying;
 /**
  * A switch ends the wait of a local {@code leads to} before its response. An optional switch takes no path from the wait, so it counts
  * only if the revision has lost a switch that carried the wait over. A {@link WaitProbe} tells whether a wait can meet a switch.
- * Not thread-safe.
+ * A switch is known by its target and its guard, so an old emergency stop excuses no other way to the same mode. Not thread-safe.
  */
 final class CutWaits implements Easing {
     private static final String URGENT = "an urgent switch to ";
     private static final String ANY = "a switch to ";
+    private static final String WHEN = " when ";
 
     private final CheckedModel old;
     private final CheckedModel revised;
@@ -38,7 +38,7 @@ final class CutWaits implements Easing {
      *
      * @param carrying each as its source, its target and a digest of its guard
      */
-    private record Ways(List<Switch> ending, Set<List<Object>> carrying) {}
+    private record Ways(List<Switch> ending, Set<List<String>> carrying) {}
 
     CutWaits(CheckedModel old, CheckedModel revised, FurtherChecks further) {
         this.old = old;
@@ -48,7 +48,7 @@ final class CutWaits implements Easing {
 
     @Override
     public Stream<String> details(Property property, List<Property> counterparts) {
-        if (property.configuration() == null || !(property.claim() instanceof Claim.LeadsTo)) {
+        if (!isLocalWait(property)) {
             return Stream.empty();
         }
         Ways now = waysOf(revised, property);
@@ -57,7 +57,7 @@ final class CutWaits implements Easing {
                 .allMatch(one -> now.carrying.containsAll(waysOf(old, one).carrying));
         return now.ending.stream()
                 .filter(change -> change.urgent() || !carriesAsBefore)
-                .map(change -> (change.urgent() ? URGENT : ANY) + targetOf(revised, change))
+                .map(change -> (change.urgent() ? URGENT : ANY) + identityOf(revised, change))
                 .distinct();
     }
 
@@ -68,10 +68,7 @@ final class CutWaits implements Easing {
             for (Switch change : side.model().switches()) {
                 JobBudget.spend(1);
                 if (WaitCarrying.carries(side.model(), change, claim)) {
-                    found.carrying.add(List.of(
-                            side.nets().get(change.source()).name(),
-                            targetOf(side, change),
-                            side.digests(change.source()).of(change.guard())));
+                    found.carrying.add(List.of(side.nets().get(change.source()).name(), identityOf(side, change)));
                 } else if (claim.scope().covers(change.source())) {
                     found.ending.add(change);
                 }
@@ -80,8 +77,17 @@ final class CutWaits implements Easing {
         });
     }
 
-    private static String targetOf(CheckedModel side, Switch change) {
-        return side.nets().get(change.target()).name();
+    private static String identityOf(CheckedModel side, Switch change) {
+        return side.nets().get(change.target()).name() + WHEN + side.digests(change.source()).of(change.guard());
+    }
+
+    /** Whether an urgent switch would end a wait of one of the revision's properties, if it were open during one. */
+    boolean mayBeForcedOff(Property property) {
+        return isLocalWait(property) && waysOf(revised, property).ending.stream().anyMatch(Switch::urgent);
+    }
+
+    private static boolean isLocalWait(Property property) {
+        return property.configuration() != null && property.claim() instanceof Claim.LeadsTo;
     }
 
     @Override
@@ -90,8 +96,8 @@ final class CutWaits implements Easing {
                 Maps.toMap(
                         questions,
                         question -> waysOf(side, question.property).ending.stream()
-                                .filter(change -> question.detail.equals(ANY + targetOf(side, change))
-                                        || (change.urgent() && question.detail.equals(URGENT + targetOf(side, change))))
+                                .filter(change -> question.detail.equals(ANY + identityOf(side, change))
+                                        || (change.urgent() && question.detail.equals(URGENT + identityOf(side, change))))
                                 .toList()),
                 switches -> !switches.isEmpty());
         WaitProbe probe = new WaitProbe(
@@ -105,6 +111,6 @@ final class CutWaits implements Easing {
 
     @Override
     public String statement(Question question) {
-        return question.detail + " newly ends the wait of property " + question.property.name();
+        return question.detail.substring(0, question.detail.lastIndexOf(WHEN)) + " newly ends the wait of property " + question.property.name();
     }
 }

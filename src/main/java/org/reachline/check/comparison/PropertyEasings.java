@@ -67,11 +67,16 @@ final class PropertyEasings {
         return here.isEmpty() ? oldByMeaning.get(meaning) : here;
     }
 
-    CompletableFuture<List<Loss>> losses(Easing easing) {
+    /** @param told earlier losses, whose properties need not be asked about again */
+    CompletableFuture<List<Loss>> losses(Easing easing, List<Loss> told) {
+        Set<Loss> settled = told.stream()
+                .map(loss -> new Loss("", loss.name(), loss.where()))
+                .collect(Collectors.toSet());
         List<Question> questions = new ArrayList<>();
         for (Property property : revised.parsed.properties()) {
             List<Property> counterparts = counterparts(property);
             if (!counterparts.isEmpty()
+                    && !settled.contains(loss("", property))
                     && revised.verdictOn(property).filter(PropertyResult::holds).isPresent()) {
                 easing.details(property, counterparts).forEach(detail -> questions.add(new Question(property, detail)));
             }

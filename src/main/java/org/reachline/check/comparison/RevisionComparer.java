@@ -181,10 +181,11 @@ public final class RevisionComparer {
     private CompletableFuture<List<Loss>> easings(CheckedModel old, FurtherChecks further) {
         PropertyEasings properties = new PropertyEasings(old, revised);
         CompletableFuture<List<Loss>> all = new NewLoops(old, revised, further).losses();
+        CutWaits cuts = new CutWaits(old, revised, further);
         for (Easing easing :
-                List.of(new Vacuity(further), new NeedOfFairness(further), new CutWaits(old, revised, further))) {
+                List.of(new Vacuity(further), new NeedOfFairness(further), cuts, new LostResponses(cuts, further))) {
             all = all.thenCompose(first -> properties
-                    .losses(easing)
+                    .losses(easing, easing instanceof LostResponses ? first : List.of())
                     .thenApply(
                             more -> Stream.concat(first.stream(), more.stream()).toList()));
         }

@@ -66,6 +66,46 @@ final class CutWaitsTest extends WithGate {
         gate.assertChecksLess(old, old.replace("busy[2, 9]", "busy[2, 12]"));
     }
 
+    @ParameterizedTest
+    @EnumSource(CheckOptions.Method.class)
+    void aSwitchMayNotComeToEndEveryWait(CheckOptions.Method method, @TempDir Path folder) {
+        try (RevisionGate forced =
+                new RevisionGate(folder, new CheckOptions(true, method, 0, 1_000_000, false, 5_000))) {
+            for (String sides : List.of(
+                    "press.start leads to robot.take",
+                    "press.start leads to robot.holds",
+                    "press.busy leads to robot.take",
+                    "press.busy leads to robot.holds")) {
+                String old = SHIFTS.formatted(sides, "").replace("busy[3, 3]", "busy[2, 9]");
+
+                forced.assertChecksLess(old, old.replace("busy[2, 9]", "busy[5, 9]"));
+                forced.assertChecksLess(
+                        old,
+                        old.replace("busy[2, 9]", "busy[6, 9]"),
+                        "the response of property cycle no longer comes in Day");
+            }
+        }
+    }
+
+    @Test
+    void anEmergencyStopExcusesNoOtherSwitchToItsMode() {
+        String old = SHIFTS.formatted("press.start leads to robot.take", "")
+                        .replace("instance shift : Shift", "instance shift : Shift  instance button : Button")
+                + """
+                module Button { place calm = 1, hit  anytime transition push : calm -> hit }
+                urgent switch stop : Day -> Night when button.hit
+                """;
+        String slower = old.replace("busy[3, 3]", "busy[3, 50]");
+        String dusk = "urgent switch dusk : Day -> Night when shift.over";
+        String cut = "an urgent switch to Night newly ends the wait of property cycle in Day";
+
+        gate.assertChecksLess(old, old.replace("busy[3, 3]", "busy[3, 4]").replace("switch stop", "switch halt"));
+        gate.assertChecksLess(old, slower, cut);
+        gate.assertChecksLess(old.replace(dusk, ""), slower, cut);
+        gate.assertChecksLess(
+                old.replace(dusk, ""), slower.replace(dusk, "").replace("button.hit", "button.hit or shift.over"), cut);
+    }
+
     @Test
     void anOptionalSwitchCountsOnlyInPlaceOfOneThatCarriedTheWait() {
         String old = LINE + "configuration B extends A { }  switch go : A -> B when press.busy keep press";

@@ -10,11 +10,13 @@ import org.reachline.model.Claim;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 
-/** No wait of a local {@code leads to} gets its response. It holds only because urgent switches end them all, as at the end of a shift. */
+/** No wait of a {@code leads to} gets its response. It holds only because urgent switches, or its {@code unless}, end them all. */
 record LostResponses(CutWaits cuts, FurtherChecks further) implements Easing {
     @Override
     public Stream<String> details(Property property, List<Property> counterparts) {
-        return cuts.mayBeForcedOff(property) ? Stream.of("") : Stream.empty();
+        boolean hasExcuse = property.claim() instanceof Claim.LeadsTo claim
+                && claim.response() instanceof StateFormula.FiresUnless;
+        return hasExcuse || cuts.mayBeForcedOff(property) ? Stream.of("") : Stream.empty();
     }
 
     @Override
@@ -26,14 +28,16 @@ record LostResponses(CutWaits cuts, FurtherChecks further) implements Easing {
         return further.judge(side.parsed, claims, verdict -> Optional.of(verdict.holds()));
     }
 
-    /** A formula cannot speak of the state after a step, and only a step may have a shortest time. */
+    /** A formula cannot speak of the state after a step, and only a step without an excuse may have a shortest time. */
     private static Claim neverAnswered(Claim.LeadsTo claim) {
-        if (claim.trigger() instanceof StateFormula.Fires) {
+        StateFormula response =
+                claim.response() instanceof StateFormula.FiresUnless either ? either.steps() : claim.response();
+        if (claim.trigger() instanceof StateFormula.Fires && response.equals(claim.response())) {
             return new Claim.LeadsTo(
                     claim.trigger(), claim.response(), Integer.MAX_VALUE, Claim.LeadsTo.NO_LIMIT, claim.scope());
         }
         StateFormula never = StateFormula.not(StateFormula.existsFinally(
-                StateFormula.and(List.of(claim.trigger(), StateFormula.existsFinally(claim.response())))));
+                StateFormula.and(List.of(claim.trigger(), StateFormula.existsFinally(response)))));
         return new Claim.Holds(never, claim.scope().bearingOn(never));
     }
 

@@ -88,6 +88,23 @@ final class CutWaitsTest extends WithGate {
     }
 
     @Test
+    void anExcuseMayNotComeToEndEveryWait() {
+        String old = """
+                module Press { place idle = 1, busy, jammed
+                  transition start : idle[1, 1] -> busy  transition finish : busy[3, 3] -> idle
+                  transition jam : busy[3, 3] -> jammed  transition clear : jammed[1, 1] -> idle
+                  property cycle : start leads to finish within 3 unless jammed }
+                configuration Day { instance press : Press }
+                """;
+
+        gate.assertChecksLess(old, old.replace("finish : busy[3, 3]", "finish : busy[2, 3]"));
+        gate.assertChecksLess(
+                old,
+                old.replace("finish : busy[3, 3]", "finish : busy[9, 9]"),
+                "the response of property press.cycle no longer comes in Day");
+    }
+
+    @Test
     void anEmergencyStopExcusesNoOtherSwitchToItsMode() {
         String old = SHIFTS.formatted("press.start leads to robot.take", "")
                         .replace("instance shift : Shift", "instance shift : Shift  instance button : Button")

@@ -1,56 +1,39 @@
 package org.reachline.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.reachline.proof.LadderRuns.climb;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
-import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.decide.Board;
-import org.reachline.decide.Question;
-import org.reachline.decide.Ruling;
-import org.reachline.model.Claim;
-import org.reachline.model.Location;
-import org.reachline.model.Model;
-import org.reachline.model.Move;
-import org.reachline.model.Property;
-import org.reachline.model.State;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
-import org.reachline.model.task.Verdict;
-import org.reachline.property.PlainVerdicts;
-import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.CyclingLines;
-import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
-import org.reachline.testing.WholeGraph;
 
 /**
- * Holds every pass and bound of the ladder against the plain definitions. No walk comes first, so each claim that is false climbs every rung.
+ * Compares the ladder with the plain definitions on random models.
  * The options {@code reachline.firstSeed} and {@code reachline.seeds} choose the models.
  */
 class RandomProofsTest {
-    private final Multiset<String> holding = TreeMultiset.create();
-    private final Multiset<String> proved = TreeMultiset.create();
+    private final ProofComparison ladder = new ProofComparison();
 
     @Test
     void onLinesOfStationsAllThatIsProvedHoldsAndEachKindIsOftenProved() {
-        forEachSeed(40, seed -> {
-            String text = RandomStationLines.text(seed);
-            compare(ModelReader.parse(Models.sources(text)), "seed " + seed + "\n" + text);
-        });
+        forEachSeed(40, seed -> ladder.compare(RandomStationLines.text(seed), "seed " + seed));
+        assertEachKindIsOftenProved();
+    }
+
+    @Test
+    void onLinesThatEachStressAFewFeaturesAllThatIsProvedHolds() {
+        forEachSeed(40, seed -> ladder.compare(RandomTangledLines.text(seed), "seed " + seed));
+        assertEachKindIsOftenProved();
+    }
+
+    private void assertEachKindIsOftenProved() {
         for (String kind : List.of("InvariantHolds", "NoDeadlock", "NoLostEvent", "NoTimeLock", "Holds", "LeadsTo")) {
-            assertThat(proved.count(kind))
-                    .as("%s of %s among %s", kind, proved, holding)
-                    .isGreaterThan(holding.count(kind) / 5);
+            assertThat(ladder.proved.count(kind))
+                    .as("%s of %s among %s", kind, ladder.proved, ladder.holding)
+                    .isGreaterThan(ladder.holding.count(kind) / 5);
         }
     }
 
@@ -58,153 +41,15 @@ class RandomProofsTest {
     void onModelsWithEveryFeatureAllThatIsProvedHolds() {
         forEachSeed(100, seed -> {
             for (Task task : List.of(RandomClaims.task(seed), CyclingLines.task(seed))) {
-                compare(withClaims(task.model(), task.claims()), "seed " + seed);
+                ladder.compare(ProofComparison.withClaims(task.model(), task.claims()), "seed " + seed);
             }
         });
-        assertThat(proved.elementSet()).contains("InvariantHolds", "NoDeadlock", "Holds", "LeadsTo");
+        assertThat(ladder.proved.elementSet()).contains("InvariantHolds", "NoDeadlock", "Holds", "LeadsTo");
     }
 
     private static void forEachSeed(int usualCount, LongConsumer test) {
         long first = Long.getLong("reachline.firstSeed", 0);
         LongStream.range(first, first + Integer.getInteger("reachline.seeds", usualCount))
                 .forEach(test);
-    }
-
-    private static ParsedModel withClaims(Model model, List<Claim> claims) {
-        return new ParsedModel(
-                model,
-                claims.stream()
-                        .map(claim -> new Property("p", claim, Location.NONE))
-                        .toList());
-    }
-
-    private void compare(ParsedModel parsed, String title) {
-        Board board = climb(parsed);
-        List<Claim> claims = parsed.properties().stream().map(Property::claim).toList();
-        List<Verdict> verdicts = PlainVerdicts.of(Task.of(parsed.model()).withClaims(claims));
-        Truth truth = new Truth(parsed, verdicts);
-        for (Question question : board.questions().all()) {
-            boolean holds = truth.holds(question);
-            String kind = (question instanceof Question.PropertyHolds(int index) ? claims.get(index) : question)
-                    .getClass()
-                    .getSimpleName();
-            holding.add(kind, holds ? 1 : 0);
-            if (board.ruling(question).orElse(null) instanceof Ruling.Passed pass) {
-                proved.add(kind);
-                String subject = question instanceof Question.PropertyHolds(int index)
-                        ? parsed.properties().get(index).title()
-                        : "";
-                assertThat(holds)
-                        .as("%s %s by %s, %s", question, subject, pass, title)
-                        .isTrue();
-                if (question instanceof Question.PropertyHolds(int index)) {
-                    compareBounds(pass, verdicts.get(index), subject + ", " + title);
-                }
-            }
-        }
-        List<Claim> tight = justTooTight(claims, verdicts);
-        Board second = climb(withClaims(parsed.model(), tight));
-        for (int index = 0; index < tight.size(); index++) {
-            assertThat(second.ruling(new Question.PropertyHolds(index)))
-                    .as("%s, %s", tight.get(index), title)
-                    .isEmpty();
-        }
-    }
-
-    private static void compareBounds(Ruling.Passed pass, Verdict verdict, String title) {
-        if (pass.atMost() != null) {
-            assertThat(verdict.value()).as(title).isLessThanOrEqualTo(BigInteger.valueOf(pass.atMost()));
-        }
-        if (pass.atLeast() != null && verdict.least() != null) {
-            assertThat(verdict.least()).as(title).isGreaterThanOrEqualTo(BigInteger.valueOf(pass.atLeast()));
-        }
-    }
-
-    /** Returns claims that fail by one unit of time. */
-    private static List<Claim> justTooTight(List<Claim> claims, List<Verdict> verdicts) {
-        List<Claim> tight = new ArrayList<>();
-        for (int index = 0; index < claims.size(); index++) {
-            BigInteger longest = verdicts.get(index).exactValue();
-            BigInteger least = verdicts.get(index).least();
-            if (claims.get(index) instanceof Claim.LeadsTo claim && longest != null && longest.signum() > 0) {
-                tight.add(new Claim.LeadsTo(
-                        claim.trigger(),
-                        claim.response(),
-                        least == null ? Claim.LeadsTo.NO_LEAST : least.longValue() + 1,
-                        least == null ? longest.longValue() - 1 : Claim.LeadsTo.NO_LIMIT,
-                        claim.scope()));
-            }
-        }
-        return tight;
-    }
-
-    /** The answers, read off the listed graph. */
-    private static final class Truth {
-        private final Model model;
-        private final List<Verdict> verdicts;
-        private final Interpreter interpreter;
-        private final WholeGraph graph;
-        private final Set<State> standstills;
-        private final Set<State> timeLocks;
-        private final Set<State> instantCycles;
-
-        Truth(ParsedModel parsed, List<Verdict> verdicts) {
-            this.verdicts = verdicts;
-            model = parsed.model();
-            interpreter = new Interpreter(model);
-            graph = new WholeGraph(parsed);
-            standstills = graph.unplannedStandstills();
-            timeLocks = graph.timeLocks();
-            instantCycles = graph.zeroTimeCycles();
-        }
-
-        boolean holds(Question question) {
-            return switch (question) {
-                case Question.PropertyHolds(int index) -> verdicts.get(index).holds();
-                case Question.NeverTriggered(int index) -> verdicts.get(index).vacuous();
-                case Question.Local local ->
-                    graph.states().stream()
-                            .filter(state -> state.configuration() == local.configuration())
-                            .noneMatch(breaking(local));
-            };
-        }
-
-        private Predicate<State> breaking(Question.Local question) {
-            return switch (question) {
-                case Question.InvariantHolds(int where, int index) ->
-                    state -> !model.configurations()
-                            .get(where)
-                            .invariants()
-                            .get(index)
-                            .formula()
-                            .holds(state.marking());
-                case Question.NoDeadlock _ -> state -> interpreter.edges(state).isEmpty();
-                case Question.NoStandstill _ -> standstills::contains;
-                case Question.NoTimeLock _ -> timeLocks::contains;
-                case Question.NoZeroTimeCycle(int where) ->
-                    state -> instantCycles.contains(state)
-                            && LongStream.of(model.configurations().get(where).clockStops())
-                                    .anyMatch(stop -> stop > 0);
-                case Question.NoLostEvent lost ->
-                    state -> interpreter.edges(state).stream()
-                            .anyMatch(edge -> lost.event().isLostBy(state.configuration(), edge.move()));
-                case Question.NoKeepLoss loss -> loss.loss()::occursIn;
-                case Question.NothingToKeep unkept ->
-                    state -> !unkept.harmless().holds(state.marking());
-                case Question.NeverEntered _ -> _ -> true;
-                case Question.NoSwitchOnlyState _ -> this::onlySwitches;
-            };
-        }
-
-        private boolean onlySwitches(State state) {
-            List<Move> moves =
-                    interpreter.edges(state).stream().map(edge -> edge.move()).toList();
-            return !moves.isEmpty()
-                    && moves.stream()
-                            .allMatch(move -> move instanceof Move.Reconfigure change
-                                    && !model.switches()
-                                            .get(change.switchIndex())
-                                            .urgent());
-        }
     }
 }

@@ -50,7 +50,7 @@ final class RandomStationLines {
         }
     }
 
-    private static boolean isUsable(String text) {
+    static boolean isUsable(String text) {
         try {
             return PlainExplorer.tryExplore(Task.of(ModelReader.read(Models.sources(text))), MOST_STATES)
                     .filter(outcome -> outcome.shares().stream()

@@ -78,12 +78,15 @@ final class CutWaits implements Easing {
     }
 
     private static String identityOf(CheckedModel side, Switch change) {
-        return side.nets().get(change.target()).name() + WHEN + side.digests(change.source()).of(change.guard());
+        return side.nets().get(change.target()).name()
+                + WHEN
+                + side.digests(change.source()).of(change.guard());
     }
 
     /** Whether an urgent switch would end a wait of one of the revision's properties, if it were open during one. */
     boolean mayBeForcedOff(Property property) {
-        return isLocalWait(property) && waysOf(revised, property).ending.stream().anyMatch(Switch::urgent);
+        return isLocalWait(property)
+                && waysOf(revised, property).ending.stream().anyMatch(Switch::urgent);
     }
 
     private static boolean isLocalWait(Property property) {
@@ -97,7 +100,8 @@ final class CutWaits implements Easing {
                         questions,
                         question -> waysOf(side, question.property).ending.stream()
                                 .filter(change -> question.detail.equals(ANY + identityOf(side, change))
-                                        || (change.urgent() && question.detail.equals(URGENT + identityOf(side, change))))
+                                        || (change.urgent()
+                                                && question.detail.equals(URGENT + identityOf(side, change))))
                                 .toList()),
                 switches -> !switches.isEmpty());
         WaitProbe probe = new WaitProbe(
@@ -111,6 +115,7 @@ final class CutWaits implements Easing {
 
     @Override
     public String statement(Question question) {
-        return question.detail.substring(0, question.detail.lastIndexOf(WHEN)) + " newly ends the wait of property " + question.property.name();
+        return question.detail.substring(0, question.detail.lastIndexOf(WHEN)) + " newly ends the wait of property "
+                + question.property.name();
     }
 }

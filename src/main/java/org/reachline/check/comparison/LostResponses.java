@@ -14,8 +14,8 @@ import org.reachline.model.StateFormula;
 record LostResponses(CutWaits cuts, FurtherChecks further) implements Easing {
     @Override
     public Stream<String> details(Property property, List<Property> counterparts) {
-        boolean hasExcuse = property.claim() instanceof Claim.LeadsTo claim
-                && claim.response() instanceof StateFormula.FiresUnless;
+        boolean hasExcuse =
+                property.claim() instanceof Claim.LeadsTo claim && claim.response() instanceof StateFormula.FiresUnless;
         return hasExcuse || cuts.mayBeForcedOff(property) ? Stream.of("") : Stream.empty();
     }
 

@@ -15,8 +15,6 @@ import org.reachline.testing.Dice;
  * leaves many out. So a few features meet again and again in one small model (swarm testing).
  */
 final class RandomTangledLines {
-    private static final String PORTS = " input condition c0, c1\n input %sevent e0\n input event e1\n";
-
     private final Dice dice;
     private final Map<Feature, Double> rates = new EnumMap<>(Feature.class);
     private final StringBuilder text = new StringBuilder();
@@ -136,7 +134,7 @@ final class RandomTangledLines {
         text.append("%sswitch w%d : C%d -> C%d%s%s\n"
                 .formatted(
                         urgent ? "urgent " : "",
-                        names++,
+                        ++names,
                         from,
                         to,
                         urgent || dice.chance(0.8) ? " when " + state(source) : "",
@@ -161,8 +159,10 @@ final class RandomTangledLines {
     /** Writes a further module with the names of a shape, and returns its own name. */
     private String module(Shape shape) {
         List<String> parts = shape.parts.stream().map(this::module).toList();
-        String name = "M" + names++;
-        text.append("module %s(d) {\n".formatted(name)).append(PORTS.formatted(dice.chance(0.3) ? "required " : ""));
+        String name = "M" + ++names;
+        text.append("module %s(d) {\n".formatted(name))
+                .append(" input condition c0, c1\n input %sevent e0\n input event e1\n"
+                        .formatted(dice.chance(0.3) ? "required " : ""));
         if (parts.isEmpty()) {
             addNet(shape);
         } else {
@@ -253,7 +253,7 @@ final class RandomTangledLines {
 
     private String claims(Shape shape, int count) {
         return Stream.generate(() -> " invariant i%d : not (%s and %s)\n property r%d : %s\n"
-                        .formatted(names++, dice.of(shape.places), state(shape), names++, property(shape)))
+                        .formatted(++names, dice.of(shape.places), state(shape), names, property(shape)))
                 .limit(count)
                 .collect(joining());
     }

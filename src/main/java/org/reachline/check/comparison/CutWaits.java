@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -53,7 +54,7 @@ final class CutWaits implements Easing {
         }
         Ways now = waysOf(revised, property);
         boolean carriesAsBefore = counterparts.stream()
-                .filter(one -> property.configuration().equals(one.configuration()))
+                .filter(one -> Objects.equals(property.configuration(), one.configuration()))
                 .allMatch(one -> now.carrying.containsAll(waysOf(old, one).carrying));
         return now.ending.stream()
                 .filter(change -> change.urgent() || !carriesAsBefore)

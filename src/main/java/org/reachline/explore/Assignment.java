@@ -14,6 +14,7 @@ import org.reachline.platform.transport.Peer;
  * @param members the nodes that explore, the coordinator first
  * @param spares other nodes that may hold copies of checkpoints when all members share a machine
  * @param maySpill is asked when the memory is full whether states go to disk; that is slow, so only if no more can be had
+ * @param afterFault whether its members may still have the tables of an attempt that a fault has ended
  */
 public record Assignment(
         String run,
@@ -22,7 +23,11 @@ public record Assignment(
         CheckOptions options,
         List<Member> members,
         List<Peer> spares,
-        BooleanSupplier maySpill) {
+        BooleanSupplier maySpill, boolean afterFault) {
+public Assignment(String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares, BooleanSupplier maySpill) {
+this(run, attempt, task, options, members, spares, maySpill, false); }
+
+
 
     /** A node, and how many of its threads explore. */
     public record Member(Peer peer, int threads) {}

@@ -63,7 +63,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
         byte[] task = spec.task().unpack();
         run = planner.start(task, spec.options(), attempt.role(), attempt.members(), members -> {
             exploration.complete(explorer.apply(new Assignment(
-                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill)));
+                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill, attempt.afterFailure() && !local)));
             return exploration.join();
         });
         if (attempt.afterFailure() && !local) {

@@ -92,6 +92,9 @@ public sealed interface LeaderOrder extends SessionMessage {
     /** End this node's part in an attempt at once, and forget it. */
     record DropAttempt(String run, long attempt) implements OnWork {}
 
-    /** Delete the files of these runs. */
+    /** Does the same after a fault, but keeps the attempt's tables for a short while, so that the next can go on with them. */
+record InterruptAttempt(String run, long attempt) implements OnWork {}
+
+/** Delete the files of these runs. */
     record Discard(List<String> runs) implements OnWork {}
 }

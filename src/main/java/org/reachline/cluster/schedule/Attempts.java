@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.function.BiFunction;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -82,7 +83,8 @@ final class Attempts {
     }
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
-        Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
+        run.freeTablesOutside(seats);
+Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
@@ -276,8 +278,14 @@ final class Attempts {
 
     /** Ends an attempt at once, on all its members. Its run waits for another, which starts from the last checkpoint. */
     void stop(Attempt attempt, String how) {
-        release(attempt, attempt.seats(), how);
-    }
+        release(attempt, attempt.seats(), LeaderOrder.DropAttempt::new, how); }
+
+/** Does the same, but a search's members keep their tables. If the next attempt soon follows on them, it makes only the other shards again. */
+void stopKeepingTables(Attempt attempt) {
+  if (attempt.run.composes() || fleet.local) { stop(attempt, "stopped"); return; }
+  attempt.run.keepsTables = true;
+  release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, "stopped");
+}
 
     /** Ends an attempt, at a checkpoint if it can take one. It gets no idle cores for half as long as it has run. */
     void yieldCores(Attempt attempt) {
@@ -333,7 +341,7 @@ final class Attempts {
         meters.timer("reachline.tasks.answered")
                 .record(Duration.ofMillis(environment.nowMillis() - attempt.startedMillis));
         meters.counter("reachline.states.answered").increment((double) answered.states());
-        release(attempt, attempt.seats().subList(0, 1), "answered");
+        release(attempt, attempt.seats().subList(0, 1), LeaderOrder.DropAttempt::new, "answered");
         endRun(attempt, answered);
     }
 
@@ -388,9 +396,8 @@ final class Attempts {
         if (attempt.run.retries.fail(
                 kind, attempt.cores(), fleet.local ? 0 : fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended() && !attempt.guest) {
-                attempt.run.history.interrupt();
-            }
-            stop(attempt, "stopped");
+                attempt.run.history.interrupt(); }
+if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INTERRUPTED) { stopKeepingTables(attempt); } else { stop(attempt, "stopped"); }
         } else {
             finish(attempt, ending);
         }
@@ -418,9 +425,9 @@ final class Attempts {
         return attempt;
     }
 
-    private void release(Attempt attempt, List<AttemptSeat> told, String how) {
+    private void release(Attempt attempt, List<AttemptSeat> told, BiFunction<String, Long, LeaderOrder> order, String how) {
         log.ended(attempt, how, environment.nowMillis());
-        told.forEach(seat -> seat.host().send(new LeaderOrder.DropAttempt(attempt.runName(), attempt.number)));
+        told.forEach(seat -> seat.host().send(order.apply(attempt.runName(), attempt.number)));
         attempt.run.formerHosts = attempt.hosts();
         attempt.run.attempt = null;
         attempt.moveTo(List.of(), environment.nowMillis());

@@ -166,7 +166,7 @@ final class Evacuation {
         if (hasStatesToSave) {
             attempts.suspend(attempt);
         } else {
-            attempts.stop(attempt, "stopped");
+            attempt.run.retries.escaped(); attempts.stopKeepingTables(attempt);
         }
     }
 }

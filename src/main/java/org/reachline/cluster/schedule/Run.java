@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.stream.Collectors;
+import org.reachline.cluster.protocol.LeaderOrder;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +58,10 @@ final class Run {
     /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
     List<WorkerHost> formerHosts = List.of();
 
-    /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
+    /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
+boolean keepsTables;
+
+/** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
     @Nullable
     Broken broken;
 
@@ -107,7 +112,19 @@ final class Run {
         return broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
     }
 
-    boolean composes() {
+    /** Whether a node's memory may hold tables that its next attempt would go on with. */
+boolean hasTablesOn(WorkerHost host) { return keepsTables && formerHosts.contains(host); }
+
+/** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. */
+void freeTablesOutside(List<AttemptSeat> seats) {
+  if (keepsTables) {
+    Set<WorkerHost> group = seats.stream().map(AttemptSeat::host).collect(Collectors.toSet());
+    formerHosts.stream().filter(host -> !group.contains(host)).forEach(host -> host.send(new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
+  }
+  keepsTables = false;
+}
+
+boolean composes() {
         return lane != RunRole.SEARCH.lane();
     }
 

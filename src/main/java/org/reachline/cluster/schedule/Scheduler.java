@@ -389,7 +389,8 @@ public final class Scheduler {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
                 if (!takingOver || takeover.hasStarted(spec.task().run()) || !takeOver(host, spec)) {
-                    host.send(new LeaderOrder.DropAttempt(spec.runName(), spec.number()));
+                    // If it has only lost a member, the next attempt can use its tables.
+host.send(new LeaderOrder.InterruptAttempt(spec.runName(), spec.number()));
                 }
             }
             case Report.Commit commit -> {

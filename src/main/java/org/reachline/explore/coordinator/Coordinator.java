@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Set;
+import org.reachline.explore.shard.ShardMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +41,7 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.states.part.GraphManifest;
 
 /**
- * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
+ * Leads one attempt. It goes on with the tables of the {@link Survivors} of a fault, or starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
  * turn out to be lost, or from the beginning if the encoding is outgrown. It also starts new ones if {@link Scouting} finds a better encoding, or the {@link StrandedWatch} a further checkpoint. A {@link SearchController}
  * takes them to the counts, and {@link AfterCount} on
  * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a
@@ -67,6 +69,7 @@ public final class Coordinator extends Actor {
     private final Scouting scouting;
     private final EncodingContest contest;
     private final KeptStart kept;
+private final SearchController.Parts parts;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
@@ -137,16 +140,40 @@ public final class Coordinator extends Actor {
         scouting = new Scouting(session, ledger, handle);
         contest = new EncodingContest(session, ledger, handle);
         kept = new KeptStart(session, waves, handle);
-        startNanos = session.nanoTime();
+        parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch()); startNanos = session.nanoTime();
         allowance = new TraceAllowance(session.environment().limits().traceMillis());
-        Runnable start = () -> recovery.findNewest(this::startFrom);
-        if (checkpoints.committed().isEmpty()) {
-            execute(() -> kept.lookUp(this, options, start));
-        } else {
-            handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
-            execute(start);
-        }
-    }
+        if (!checkpoints.committed().isEmpty()) { handle.show(ledger.progress(Progress.Phase.RESTORING, 1)); }
+execute(assignment.afterFault() ? this::muster : this::startWithoutTables); }
+
+private void muster() {
+  roster.muster(handle.members(), survivors -> survivors.ifPresentOrElse(this::goOnWith, () -> roster.dismissAll(this::startWithoutTables)));
+}
+
+private void startWithoutTables() {
+  Runnable start = () -> recovery.findNewest(this::startFrom);
+  if (checkpoints.committed().isEmpty()) { kept.lookUp(this, options, start); } else { start.run(); }
+}
+
+private void goOnWith(Survivors survivors) {
+  Manifest manifest = survivors.asCheckpoint();
+  roster.retain(Set.copyOf(survivors.workers()));
+  prepare(manifest, true);
+  handle.show(ledger.progress(Progress.Phase.RESTORING, survivors.formerOwners()));
+  roster.enlist(handle.members(), options.spread() > 0 ? Integer.MAX_VALUE : survivors.formerOwners(),
+      () -> newController(manifest, FirstMap.around(survivors, session, roster.ready())).repair(survivors));
+}
+
+private void prepare(Manifest manifest, boolean hasStates) {
+  roster.equip(manifest.encoding(), spill.begin(handle.members()), session.space().under(manifest.encoding()).tuning().outrunsPaths());
+  ledger.continueFrom(manifest);
+  scouting.allow(!spill.spilling(), hasStates);
+  contest.begin();
+}
+
+private SearchController newController(Manifest from, ShardMap map) {
+  controller = new SearchController(session, options, parts, from, map, crowding);
+  return controller;
+}
 
     public Exploration exploration() {
         return handle;
@@ -172,23 +199,13 @@ public final class Coordinator extends Actor {
             if (!Arrays.equals(suiting, manifest.encoding())) {
                 startFrom(Manifest.empty(suiting));
                 return;
-            }
-        }
-        roster.equip(
-                manifest.encoding(),
-                spill.begin(handle.members()),
-                session.space().under(manifest.encoding()).tuning().outrunsPaths());
-        ledger.continueFrom(manifest);
-        scouting.allow(!spill.spilling(), !manifest.ranges().isEmpty());
-        contest.begin();
-        Optional<Integer> planned = kept.graph()
+            } } prepare(manifest, !manifest.ranges().isEmpty()); Optional<Integer> planned = kept.graph()
                 .map(_ -> kept.owners())
                 .or(() -> session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners));
         int useful = planned.orElseGet(
                 () -> session.space().under(manifest.encoding()).usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
-        SearchController.Parts parts =
-                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
+        
         boolean oneOwner = TeamPolicy.suits(session, options, manifest, crowding, spill)
                 && TeamPolicy.isOneNode(session, handle.members());
         int workers = options.spread() > 0
@@ -196,10 +213,7 @@ public final class Coordinator extends Actor {
                         || (!manifest.ranges().isEmpty() && !oneOwner)
                 ? Integer.MAX_VALUE
                 : planned.orElse(manifest.ranges().isEmpty() ? useful : 1);
-        roster.enlist(handle.members(), workers, () -> {
-            controller = new SearchController(session, options, parts, manifest, crowding);
-            controller.start(manifest, recovery.patience());
-        });
+        roster.enlist(handle.members(), workers, () -> newController(manifest, FirstMap.of(session, parts, manifest, crowding)).start(manifest, recovery.patience()));
     }
 
     private void record(WaveReport status) {
@@ -555,8 +569,7 @@ public final class Coordinator extends Actor {
     }
 
     private void giveUp(RuntimeException cause) {
-        List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals());
-        leave();
+        List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals()); if (cause instanceof InterruptedAttemptException && !handle.suspending()) { session.noteInterrupted(); } leave();
         handle.fail(cause instanceof NoVerdictException limit ? FailureWithWitnesses.of(limit, found) : cause);
     }
 
@@ -572,7 +585,8 @@ public final class Coordinator extends Actor {
         contest.stop();
         endAfterCount();
         searching = false;
-        roster.dismissAll(() -> {});
+        // After a fault, the workers wait to hear whether another attempt wants their tables.
+if (!session.isInterrupted()) { roster.dismissAll(() -> {}); }
         if (paths != null) {
             paths.close();
         }

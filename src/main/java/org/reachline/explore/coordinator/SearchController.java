@@ -83,8 +83,7 @@ final class SearchController {
     }
 
     /** The roster has a ready worker. */
-    SearchController(SearchSession session, CheckOptions options, Parts parts, Manifest from, Crowding crowding) {
-        this.session = session;
+    SearchController(SearchSession session, CheckOptions options, Parts parts, Manifest from, ShardMap map, Crowding crowding) { this.session = session;
         this.options = options;
         this.parts = parts;
         this.crowding = crowding;
@@ -93,7 +92,7 @@ final class SearchController {
                 session,
                 session.space().under(from.encoding()),
                 parts.roster().ready(),
-                firstMap(from, stretches),
+                map,
                 from.pendingWork(),
                 stretches,
                 crowding);
@@ -105,36 +104,9 @@ final class SearchController {
         spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, parts.handle()::expectsFaults, startNanos);
     }
 
-    /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
-    private ShardMap firstMap(Manifest from, Optional<Stretches> stretches) {
-        int owners = parts.roster().ready().size();
-        if (parts.spill().spilling()) {
-            return ShardMap.even(new byte[0], owners);
-        }
-        if (stretches.isPresent()) {
-            return stretches.orElseThrow().deal(owners);
-        }
-        if (crowding == Crowding.NEEDS_EQUAL_PARTS) {
-            return ShardDealer.dealByRoom(parts.roster().ready(), parts.roster()::roomBytes);
-        }
-        boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
-        StateSpace space = session.space().under(from.encoding());
-        byte[] function = new RoundChoice(
-                        space, session.environment().limits().mostMachinesInRounds(), crowding, from.busyNanos())
-                .functionFor(
-                        parts.roster().ready(),
-                        from.weights().size(),
-                        (double) from.pendingWork(),
-                        from.shardFunction());
-        List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
-        Optional<Division> division = weighed && owners > 1 ? space.divideByWeight(weights) : Optional.empty();
-        return division.map(known -> new ShardMap(
-                        function, ShardDealer.dealAnew(known, owners).owners()))
-                .orElseGet(() -> ShardMap.even(function, owners));
-    }
 
     void start(Manifest from, ReaderPatience patience) {
-        parts.waves().send(parts.roster().ready(), balancer.current(), _ -> {
+        parts.waves().send(parts.roster().ready(), withPast(balancer.current()), _ -> {
             if (parts.kept().graph().isPresent()) {
                 load(parts.kept().graph().orElseThrow());
             } else if (from.ranges().isEmpty()) {
@@ -146,7 +118,17 @@ final class SearchController {
         });
     }
 
-    /** The parts are as good as a checkpoint, so none is saved. */
+    /** Takes the place of {@link #start} if the first map is built around some survivors. */
+void repair(Survivors survivors) {
+  phase = Progress.Phase.RESTORING;
+  new SearchRepair(session, parts.waves(), poller, survivors, withPast(balancer.current())).start(_ -> searchRestored());
+}
+
+private WaveOrder.Assign withPast(WaveOrder.Assign assignment) { return assignment.after(parts.ledger().past(parts.roster().start())); }
+
+private void searchRestored() { spacing.recordRestored(session.nanoTime()); balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos()); search(); }
+
+/** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
         phase = Progress.Phase.RESTORING;
         parts.waves()
@@ -172,10 +154,7 @@ final class SearchController {
                                 restore(from, unread.subList(end, unread.size()), patience);
                                 return;
                             }
-                            checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
-                            spacing.recordRestored(session.nanoTime());
-                            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-                            search();
+                            checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up"); searchRestored();
                         }));
     }
 
@@ -348,9 +327,7 @@ final class SearchController {
             formerOwners.addAll(balancer.current().owners());
             parts.waves()
                     .send(
-                            parts.roster().ready(),
-                            assignment,
-                            _ -> poller.settle(after -> {
+                            parts.roster().ready(), withPast(assignment), _ -> poller.settle(after -> {
                                 moving = false;
                                 checkState(
                                         Arrays.equals(before.states(), after.states()), "states were lost in a move");

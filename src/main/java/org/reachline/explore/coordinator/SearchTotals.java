@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.message.SearchPast;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.math.BigInteger;
@@ -207,7 +208,10 @@ final class SearchTotals {
         return progress(Progress.Phase.TRACING, 1, busyNanos, 0);
     }
 
-    /** Returns the manifest of this consistent cut, still without its files. */
+    /** Returns what the owners of an epoch that begins at this consistent cut should remember. */
+SearchPast past(SearchPast.Start start) { return new SearchPast(start, sightings(), busyNanos, networkBytes); }
+
+/** Returns the manifest of this consistent cut, still without its files. */
     Manifest cut(byte[] shardFunction, boolean handedOver) {
         return new Manifest(
                 List.of(),

@@ -1,5 +1,9 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.message.SearchPast;
+import org.reachline.explore.message.WaveReport;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +88,16 @@ final class WorkerRoster {
     }
 
     /** Makes workers join on some members' free threads, until there are {@code most} on them. */
-    void enlist(List<Assignment.Member> members, int most, Runnable then) {
+    void enlist(List<Assignment.Member> members, int most, Runnable then) { enlist(members, most, new WaveOrder.Join(session.plan(), encoding, spill), _ -> then.run()); }
+
+/** Calls a worker on each of the members' threads, and gives what those hold of earlier attempts. The others can only be dismissed. */
+void muster(List<Assignment.Member> members, Consumer<Optional<Survivors>> then) {
+enlist(members, Integer.MAX_VALUE, new WaveOrder.Muster(session.plan()), status -> then.accept(Survivors.among(ready, status.notesOf(Note.Survived.class).stream().map(Note.Survived::shards).toList()))); }
+
+/** Names the workers since all were last dismissed. */
+SearchPast.Start start() { return new SearchPast.Start(session.attempt(), firstNumber); }
+
+private void enlist(List<Assignment.Member> members, int most, WaveOrder call, Consumer<WaveReport> then) {
         Map<Peer, Integer> room = threadsOf(members);
         int present = 0;
         for (List<SearchParty> seats : List.of(ready, joining)) {
@@ -99,11 +112,10 @@ final class WorkerRoster {
             }
         }
         joining.addAll(newcomers);
-        waves.send(newcomers, new WaveOrder.Join(session.plan(), encoding, spill), status -> {
+        waves.send(newcomers, call, status -> {
             status.notesOf(Note.Room.class).forEach(free -> roomBytes.merge(free.node(), free.bytes(), Math::max));
             joining.removeAll(new HashSet<>(newcomers));
-            ready.addAll(newcomers);
-            then.run();
+            ready.addAll(newcomers); then.accept(status);
         });
     }
 

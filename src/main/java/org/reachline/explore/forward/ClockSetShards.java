@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.Iterator;
@@ -91,6 +92,11 @@ final class ClockSetShards implements MemoryShards {
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
 
+/** The shards of the latest repair. */
+private BitSet lost = new BitSet();
+
+private @Nullable SetRefiring refiring;
+
     /** Closing it closes the account. */
     ClockSetShards(
             MarkingCodec codec,
@@ -167,7 +173,7 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void addEntries() {
+    public void addEntries() { router.takeOnly(null);
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
 
@@ -197,6 +203,38 @@ final class ClockSetShards implements MemoryShards {
         router.absorb(batch);
     }
 
+@Override public boolean canResume() { return !loaded; }
+
+@Override public void resume() {
+  refiring = null; router.takeOnly(null);
+  threads = 1; team.resize(1);
+  if (uncounted != null) { counting.abandonEnd(); uncounted = null; }
+  unlisted.clear();
+  if (lister != null) { lister.close(); lister = null; }
+}
+
+@Override public void beginRepair(BitSet lostShards) {
+  lost = lostShards;
+  router.takeOnly(lost);
+  // The sums of a group may have arrived without its markings.
+  lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
+}
+
+@Override public void refire() { refiring = lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost); }
+
+@Override public boolean settle() {
+  boolean any = refiring != null;
+  for (long work = 0; refiring != null && work < portions.work(); ) {
+    collectIfDue();
+    long done = refiring.advance();
+    work += done;
+    refiring = done == 0 ? null : refiring;
+  }
+  return any;
+}
+
+@Override public boolean settled() { return refiring == null; }
+
     @Override
     public Consumer<PlacedPart> beginLoading() {
         loaded = true;
@@ -207,7 +245,7 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public boolean expand() {
+    public boolean expand() { router.takeOnly(null);
         // By now all the markings that were moved or restored have arrived.
         unsown.forEach(this::sow);
         unsown = List.of();

@@ -88,7 +88,10 @@ final class CountingPlan {
         skipped[group] = false;
     }
 
-    /** Leaves all that is not yet counted to the end. */
+    /** The count at the end is given up. Each group that it has gone through, or begun on, must be gone through again. */
+void abandonEnd() { for (int group = 0; group < skipped.length; group++) { if (!skipped[group]) { census.forget(group); } } }
+
+/** Leaves all that is not yet counted to the end. */
     void giveUp() {
         early = false;
     }

@@ -121,7 +121,7 @@ final class Expander {
     }
 
     /** Chooses how many markings to take next, after some have made nodes of so many words. Returns their work. */
-    private long adapt(int count, long words) {
+    long adapt(int count, long words) {
         long work = words + (long) WORK_PER_VISIT * count + (long) WORK_PER_MOVE * moves.size;
         atOnce = Math.clamp(workAtOnce * count / work, 1, Math.min(2 * atOnce, sources.capacity()));
         return work;

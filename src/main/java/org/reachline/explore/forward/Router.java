@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.util.BitSet;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.nio.ByteBuffer;
@@ -66,6 +67,9 @@ final class Router implements ClockSets.Roots {
     private OwnedShards owners = OwnedShards.NONE;
     private @Nullable SliceTree slices;
 
+/** During a repair, the only shards whose states it takes. */
+private @Nullable BitSet wanted;
+
     Router(SetGraph graph, MarkingStore store, CountingPlan counting, int batchBytes, MemoryAccount memory) {
         this.store = store;
         this.counting = counting;
@@ -98,7 +102,10 @@ final class Router implements ClockSets.Roots {
         slices = tree;
     }
 
-    /** Takes the images of some moves. */
+    /** Drops the states of all but some shards from now on, or of none if there is no such set. */
+void takeOnly(@Nullable BitSet shards) { wanted = shards; }
+
+/** Takes the images of some moves. */
     void route(StateSets from, Moves moves) {
         offers.markings = moves.targets;
         store.grouping.findHashes(moves);
@@ -228,8 +235,8 @@ final class Router implements ClockSets.Roots {
     private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
         long hash = codec.hash(offers.markings, at);
         int shard = ShardFunction.shardOf(clockHash, hash);
-        int owner = ownerOf(at, shard);
-        if (owner != owners.self) {
+        if (wanted != null && !wanted.get(shard)) { return; }
+int owner = ownerOf(at, shard); if (owner != owners.self) {
             if (ClockSets.isInterned(pending)) {
                 outbox.add(owner, offers.markings, at, visited, pending, MailLabels.of(store, shard));
             } else {

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -55,6 +56,11 @@ final class WordShards implements MemoryShards {
 
     private @Nullable ClockSetShards sets;
     private long untakenWork;
+
+/** The shards of the latest repair. */
+private BitSet lost = new BitSet();
+
+private WordExpander.@Nullable Refiring refiring;
 
     /** Closing it closes the account. */
     WordShards(
@@ -135,6 +141,22 @@ final class WordShards implements MemoryShards {
     public void absorb(byte[] batch) {
         post.absorb(batch);
     }
+
+@Override public boolean canResume() { return sets == null; }
+
+@Override public void resume() { refiring = null; post.abandonSnapshot(); survey.abandon(); }
+
+@Override public void beginRepair(BitSet lostShards) { lost = lostShards; }
+
+@Override public void refire() { refiring = expander.new Refiring(lost); }
+
+@Override public boolean settle() {
+  long work = 0;
+  while (refiring != null && !refiring.isDone() && work < portion) { work += refiring.advance(PART_OF_PORTION * portion) + homes.takeWork(); }
+  return work > 0;
+}
+
+@Override public boolean settled() { return refiring == null || refiring.isDone(); }
 
     @Override
     public boolean expand() {

@@ -6,6 +6,7 @@ import org.reachline.model.task.TraceAllowance;
  * The sizes that shape a run. A simulation shrinks them, so that small models take every path.
  *
  * @param creditBytes how much a worker may send between two polls
+ * @param resendBytes how much of what it has last sent a worker keeps at most, so as to send it again after a fault
  * @param mostDirectOwners larger groups on several nodes pass their batches on in several hops
  * @param mostMachinesInRounds owners on more machines may run freely. That takes two or three times the work, but no waiting.
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
@@ -16,7 +17,7 @@ import org.reachline.model.task.TraceAllowance;
  * @param traceMillis the least {@link TraceAllowance}
  */
 public record SearchLimits(
-        long creditBytes,
+        long creditBytes, long resendBytes,
         int mostDirectOwners,
         int mostMachinesInRounds,
         long aloneNanos,
@@ -25,5 +26,5 @@ public record SearchLimits(
         long forwardPathNanos,
         long traceMillis) {
     public static final SearchLimits DEFAULT = new SearchLimits(
-            8 << 20, 20, 48, 150_000_000, 1_000_000_000, 12, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
+            8 << 20, 16 << 20, 20, 48, 150_000_000, 1_000_000_000, 12, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
 }

@@ -22,7 +22,9 @@ public final class SearchSession {
     private final Supplier<RunFiles> files;
     private final AtomicLongMap<SearchParty> spilledBytes = AtomicLongMap.create();
 
-    /** Messages for actors on this node go to {@code neighbours}. */
+    private volatile boolean interrupted;
+
+/** Messages for actors on this node go to {@code neighbours}. */
     public SearchSession(
             SearchEnvironment environment, String run, long attempt, Plan plan, Consumer<Envelope> neighbours) {
         this.environment = environment;
@@ -63,7 +65,12 @@ public final class SearchSession {
         return space.get();
     }
 
-    /** Notes how much a worker has on disk, and returns how much all on this node have. */
+    /** Notes that a fault is ending the attempt, so that its workers should keep their tables for the next. */
+public void noteInterrupted() { interrupted = true; }
+
+public boolean isInterrupted() { return interrupted; }
+
+/** Notes how much a worker has on disk, and returns how much all on this node have. */
     public long noteSpilled(SearchParty worker, long bytes) {
         spilledBytes.put(worker, bytes);
         return spilledBytes.sum();

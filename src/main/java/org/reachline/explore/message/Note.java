@@ -17,7 +17,10 @@ public sealed interface Note {
     /** A worker has joined on a node that had so much memory free. */
     record Room(Peer node, long bytes) implements Note {}
 
-    /** A goal was met. */
+    /** A worker has tables from an earlier attempt. */
+record Survived(KeptShards shards) implements Note {}
+
+/** A goal was met. */
     record Sighted(Sighting sighting) implements Note {}
 
     /** A worker's sample, and for how long it was busy with the work that the sample stands for. */

@@ -109,14 +109,17 @@ public final class NodeExplorer implements AutoCloseable {
         host.abort(run, attempt);
     }
 
-    /** Returns the runs that have files on this node, or throws {@link java.io.UncheckedIOException}. */
+    /** Does the same, but keeps their tables for a short while, so that the next attempt can go on with them. */
+public void interrupt(String run, long attempt) { host.interrupt(run, attempt); }
+
+/** Returns the runs that have files on this node, or throws {@link java.io.UncheckedIOException}. */
     public Set<String> storedRuns() {
         return folders.runs();
     }
 
     /** Deletes this node's files of a run that will not be resumed. */
     public void discard(String run) {
-        disk.execute(() -> folders.discard(run));
+        host.discard(run); disk.execute(() -> folders.discard(run));
     }
 
     /** Tells whether a coordinator or a worker is at work here. */

@@ -1,7 +1,7 @@
 package org.reachline.explore.shard;
 
 /** Shards whose tables are in memory. An owner whose states are on disk uses such tables for one slice at a time. */
-public interface MemoryShards extends Shards {
+public interface MemoryShards extends Shards, ShardRepair {
     /**
      * Keeps only those of its markings that a tree sends to this owner, and passes on the others. It is called before
      * there are any, after the only {@link #assign}.

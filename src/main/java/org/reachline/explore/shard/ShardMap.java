@@ -1,5 +1,6 @@
 package org.reachline.explore.shard;
 
+import java.util.BitSet;
 import java.util.Arrays;
 
 /**
@@ -22,7 +23,12 @@ public record ShardMap(byte[] function, short[] owners) {
         return Arrays.equals(function, functionForFreeOwners());
     }
 
-    /** Returns the map that deals the shards out evenly. */
+    /** Returns the shards of the owner with an index. */
+public BitSet shardsOf(int owner) { BitSet shards = new BitSet(SHARDS);
+for (int shard = 0; shard < owners.length; shard++) { shards.set(shard, owners[shard] == owner); }
+return shards; }
+
+/** Returns the map that deals the shards out evenly. */
     public static ShardMap even(byte[] function, int ownerCount) {
         short[] owners = new short[SHARDS];
         for (int shard = 0; shard < SHARDS; shard++) {

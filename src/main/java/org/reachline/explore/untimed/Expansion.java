@@ -50,7 +50,10 @@ final class Expansion {
         inherited = sum(inherited, tallies);
     }
 
-    /** Returns the counts, and starts again from 0. */
+    /** Takes away the counts of some states that are to be expanded again. */
+void subtract(List<Tally> tallies) { inherit(tallies.stream().map(tally -> new Tally(-tally.states(), -tally.edges(), new long[0], false)).toList()); }
+
+/** Returns the counts, and starts again from 0. */
     List<Tally> takeTallies() {
         List<Tally> taken = tallies();
         expander = graph.newExpander();

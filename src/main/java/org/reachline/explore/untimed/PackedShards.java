@@ -1,5 +1,6 @@
 package org.reachline.explore.untimed;
 
+import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
@@ -68,6 +69,10 @@ final class PackedShards implements MemoryShards {
     private long unsiftedPending;
     private boolean talliesLeave;
     private long expandedSinceSample;
+
+
+
+private @Nullable PackedRepair repair;
 
     /** What is outgoing under one map. */
     private record Routes(ShardMap map, int self, StateOutbox successors, StateOutbox known, StateOutbox pending) {
@@ -172,8 +177,37 @@ final class PackedShards implements MemoryShards {
         return arrived;
     }
 
+@Override public void resume() { endRepair(); listedParts.clear(); expectsParts = false; mostListedBytes = -1; }
+
+@Override public void beginRepair(BitSet lost) {
+  log.clear();
+  var _ = expansion.takeTallies();
+  // Successors may arrive before this owner is told to refire, so it begins at once.
+  repair = new PackedRepair(new RepairedTables(), lost, graph, routes.map(), visited, pending, expansion, memory);
+}
+
+@Override public void refire() {}
+
+@Override public boolean settle() {
+  int work = 0;
+  while (repair != null && !repair.isIdle() && work < portions.work()) { work += repair.advance(); }
+  return work > 0;
+}
+
+@Override public boolean settled() { return repair == null || repair.isIdle(); }
+
+private void endRepair() { if (repair != null) { repair.end(); repair = null; } }
+
+private final class RepairedTables implements PackedRepair.Tables {
+  @Override public void route(long[] successors, int count) { addSuccessors(successors, count); }
+
+  @Override public int keepNew(long[] own, int count) { return PackedShards.this.keepNew(own, count); }
+
+  @Override public void log(long[] own, int count) { log.add(own, count); }
+}
+
     @Override
-    public boolean expand() {
+    public boolean expand() { endRepair();
         boolean any = pending.size() > 0;
         for (int work = 0; work < portions.work() && pending.size() > 0; ) {
             int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
@@ -196,8 +230,8 @@ final class PackedShards implements MemoryShards {
     }
 
     private void addSuccessors(long[] successors, int count) {
-        pending.add(successors, keepNew(successors, routes.successors().takeForeign(successors, count)));
-    }
+int own = routes.successors().takeForeign(successors, count);
+if (repair == null) { pending.add(successors, keepNew(successors, own)); } else { repair.add(successors, own); } }
 
     /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
     private int keepNew(long[] own, int count) {
@@ -366,7 +400,7 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
-    public void close() {
+    public void close() { if (repair != null) { repair.close(); }
         crowds.close();
         visited.close();
         pending.close();

@@ -29,7 +29,10 @@ final class StateLog {
         size += count;
     }
 
-    Optional<byte[]> take(boolean evenIfSmall) {
+    /** Drops the states that have not been taken. */
+void clear() { size = 0; }
+
+Optional<byte[]> take(boolean evenIfSmall) {
         int length = codec.lengthOf(size);
         if (size == 0 || (length < fullBytes && !evenIfSmall)) {
             return Optional.empty();

@@ -64,8 +64,8 @@ public final class WordCensus {
         return Arrays.stream(states).allMatch(count -> count == 0);
     }
 
-    /** Its sums have gone to another owner. */
-    void clear() {
+    /** Its sums have gone to another owner, or are to be made again. */
+ void clear() {
         Arrays.fill(states, 0);
         Arrays.fill(edges, 0);
     }

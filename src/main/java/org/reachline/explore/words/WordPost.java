@@ -1,5 +1,6 @@
 package org.reachline.explore.words;
 
+import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -57,6 +58,9 @@ public final class WordPost {
     private int self = -1;
     private @Nullable SliceTree slices;
 
+/** While steps are fired again, the only shards to which letters go. */
+private @Nullable BitSet wanted;
+
     /** The next marking that may have to be handed over, or 0. */
     private int leaving;
 
@@ -94,7 +98,13 @@ public final class WordPost {
         slices = tree;
     }
 
-    /** Writes a letter for the marking that begins at {@code at}. It sets out with the next {@link #deliver}. */
+    /** Drops the letters for all but some shards from now on, or for none if there is no such set. */
+void sendOnlyTo(@Nullable BitSet shards) { wanted = shards; }
+
+/** Drops what an unfinished snapshot has left. */
+public void abandonSnapshot() { own.size = 0; }
+
+/** Writes a letter for the marking that begins at {@code at}. It sets out with the next {@link #deliver}. */
     void send(LetterKind kind, int[] markings, int at, int depth, WordList words, int keyBytes) {
         int count = kind == LetterKind.FLAG ? 0 : words.size;
         sendUnaddressed(NO_MOVE, LetterWriter.heading(kind, 0, depth, keyBytes), markings, at, words, count);
@@ -109,7 +119,8 @@ public final class WordPost {
             sendUnaddressed(move, heading, moves.cells, at, words, words.size);
             return;
         }
-        int owner = ownerOf(moves.cells, at, shard);
+        if (isUnwanted(shard)) { return; }
+int owner = ownerOf(moves.cells, at, shard);
         if (owner == self) {
             own.add(heading, moves.cells, at, words, 0, words.size);
         } else {
@@ -279,7 +290,9 @@ public final class WordPost {
         unaddressedMoves.clear();
     }
 
-    private void sort(int letter) {
+    private boolean isUnwanted(int shard) { return wanted != null && !wanted.get(shard); }
+
+private void sort(int letter) { if (isUnwanted(letters.shard(letter))) { return; }
         int owner = ownerOf(letters.markings, letter * markingWords, letters.shard(letter));
         if (owner == self) {
             store.receive(letters, letter, numbers[letter], list);

@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,39 +43,34 @@ final class BatchExchange implements ShardExchange.Outlet {
     private final int epoch;
     private final List<SearchParty> owners;
     private final int self;
+
+/** By the index that batches name: the position among the owners, or {@link Batch#NO_OWNER}. The two differ only in a flush. */
+private final int[] positions;
+
     private final boolean keepsOrder;
     private final BiConsumer<SearchParty, SearchMessage> network;
-    private final Inbox inbox;
-    private final int[] nextSequence;
+    private final BatchLinks links;
     private final Map<Integer, List<Batch>> byNextHop = new TreeMap<>();
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
     private boolean inBurst;
 
-    /** {@code self} is this worker's index among the owners, or {@link Batch#NO_OWNER}. */
-    BatchExchange(
-            SearchSession session,
-            ShardExchange shards,
-            WaveOrder.Assign assignment,
-            int self,
-            boolean inRounds,
-            boolean keepsOrder,
-            BiConsumer<SearchParty, SearchMessage> network) {
-        this.session = session;
+    /** {@code indexes} has the index by which the links name each of the owners. */
+BatchExchange(SearchSession session, ShardExchange shards, int epoch, List<SearchParty> owners, int[] indexes, BatchLinks links, boolean inRounds, boolean keepsOrder, BiConsumer<SearchParty, SearchMessage> network) { this.session = session;
         this.shards = shards;
-        this.self = self;
+        this.links = links; self = links.self;
+positions = new int[links.owners()]; Arrays.fill(positions, Batch.NO_OWNER);
+for (int position = 0; position < indexes.length; position++) { positions[indexes[position]] = position; }
         this.keepsOrder = keepsOrder;
         this.network = network;
-        epoch = assignment.epoch();
-        owners = assignment.owners();
+        this.epoch = epoch; this.owners = owners;
         int radix = Math.min(
                 session.environment().limits().mostDirectOwners(),
                 inRounds ? LARGEST_RADIX_IN_ROUNDS : Integer.MAX_VALUE);
         boolean direct = self == Batch.NO_OWNER || owners.stream().allMatch(session::isLocal);
-        hops = new Hops(owners.size(), self, direct ? owners.size() : radix);
-        inbox = new Inbox(owners.size());
-        nextSequence = new int[owners.size()];
+        hops = new Hops(owners.size(), self == Batch.NO_OWNER ? self : positions[self], direct ? owners.size() : radix);
+        
         creditBytes = session.environment().limits().creditBytes();
         pacing = new Pacing(session);
     }
@@ -108,9 +104,12 @@ final class BatchExchange implements ShardExchange.Outlet {
         batches.forEach(this::route);
     }
 
-    /** Gives the shards one waiting batch, and returns false if there is none. */
+    /** Sends the last so many batches to each owner again. Those that have arrived before will be dropped there. */
+void resend(int count) { for (Batch batch : links.lastToEach(count)) { if (positions[batch.owner()] != Batch.NO_OWNER) { sentBytes += batch.content().length; route(batch); } } }
+
+/** Gives the shards one waiting batch, and returns false if there is none. */
     boolean deliver() {
-        Batch batch = inbox.poll();
+        Batch batch = links.inbox.poll();
         if (batch != null) {
             shards.absorb(Compression.statesOf(batch));
             receivedBytes += batch.content().length;
@@ -159,18 +158,13 @@ final class BatchExchange implements ShardExchange.Outlet {
 
     @Override
     public void send(int owner, byte[] states) {
-        Batch batch = (session.sharesMachine(owners.get(owner)) || !shards.hasLooseBatches()
-                        ? Compression.plain(states)
-                        : compression.ifWorthwhile(states))
-                .addressed(owner, self, nextSequence[owner]++);
-        sentBytes += batch.content().length;
-        creditBytes -= batch.content().length;
-        if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != owner) {
-            send(owners.get(owner), 0, List.of(batch), null);
-        } else {
-            route(batch);
-        }
-    }
+        int position = positions[owner];
+boolean plain = position == Batch.NO_OWNER || session.sharesMachine(owners.get(position)) || !shards.hasLooseBatches();
+// A batch for an owner that is missing still gets its number, since that owner may yet come back.
+Batch batch = links.address(plain ? Compression.plain(states) : compression.ifWorthwhile(states), owner);
+if (position == Batch.NO_OWNER) { return; }
+sentBytes += batch.content().length; creditBytes -= batch.content().length;
+if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != position) { send(owners.get(position), 0, List.of(batch), null); } else { route(batch); } }
 
     /** The tables of spilled owners come and go, so those cannot. */
     @Override
@@ -192,7 +186,7 @@ final class BatchExchange implements ShardExchange.Outlet {
 
     private void route(Batch batch) {
         if (batch.owner() == self) {
-            inbox.add(batch);
+            receivedBytes += links.inbox.add(batch) ? 0 : batch.content().length;
         } else {
             byNextHop
                     .computeIfAbsent(nextHop(batch.owner()), _ -> new ArrayList<>())
@@ -201,7 +195,7 @@ final class BatchExchange implements ShardExchange.Outlet {
     }
 
     private int nextHop(int owner) {
-        return self == Batch.NO_OWNER ? owner : hops.nextHop(owner);
+        return self == Batch.NO_OWNER ? owner : hops.nextHop(positions[owner]);
     }
 
     private void send(SearchParty hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {

@@ -17,10 +17,10 @@ import org.reachline.explore.shard.Sighting;
  * A worker's side of the protocol: it passes waves on, has its {@link ShardOwner} obey them, and leaves when it is told to or
  * the coordinator falls silent without being busy.
  *
- * <p>After a failure it frees its states and tells the coordinator. From then on it answers only the wave that dismisses
+ * <p>After a failure it frees its states and tells the coordinator. If only a link has broken, it keeps them for the next attempt. From then on it answers only the wave that dismisses
  * it, so that no count ever leaves it out.
  */
-public final class SearchWorker extends Actor {
+final class SearchWorker extends Actor {
     private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long MAX_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int BRANCHES = 20;
@@ -29,11 +29,16 @@ public final class SearchWorker extends Actor {
     private final SearchParty seat;
     private final Relay relay;
     private @Nullable ShardOwner owner;
-    private boolean retired;
+    
+/** Tables that no owner works on: those of an earlier attempt, or those that this one leaves. */
+private @Nullable SurvivingTables parked;
+
+private volatile boolean hasTablesToKeep;
+private boolean retired;
     private long networkBytes;
     private Silence silence;
 
-    public SearchWorker(SearchSession session, int number) {
+    SearchWorker(SearchSession session, int number) {
         this.session = session;
         seat = new SearchParty(number, session.environment().self());
         relay = new Relay(seat, this::send);
@@ -50,7 +55,8 @@ public final class SearchWorker extends Actor {
                     owner.accept(bundle);
                 }
             }
-            case SearchMessage.Failure failure -> fail(failure);
+            case SearchMessage.Failure brokenLink -> { park(); retire(brokenLink, List.of()); }
+case SearchMessage.Park _ -> { park(); end(); }
             case SearchMessage.Probe _ -> silence = new Silence(session.nanoTime());
             case SearchMessage.Busy _ -> silence.excuse();
             case SearchMessage.Stop _ -> leave();
@@ -82,8 +88,8 @@ public final class SearchWorker extends Actor {
             }
         });
         if (wave.order() instanceof WaveOrder.Join join && owner == null) {
-            owner = new ShardOwner(session, this, seat, join, this::send);
-        }
+            owner = ShardOwner.joining(session, this, seat, join, this::send); } else if (wave.order() instanceof WaveOrder.Muster && parked != null) {
+owner = ShardOwner.mustered(session, this, seat, parked, this::send); parked = null; }
         WaveReport status = WaveReport.NONE;
         if (owner != null) {
             owner.obey(wave.order());
@@ -94,8 +100,19 @@ public final class SearchWorker extends Actor {
             retired = true;
             dropOwner();
         }
-        relay.add(wave.number(), status);
-    }
+        hasTablesToKeep = owner != null && owner.hasTablesToKeep();
+relay.add(wave.number(), status); }
+
+/** Takes over the tables that its thread's last worker has left, before it does anything else. */
+void inherit(SurvivingTables tables) { parked = tables; hasTablesToKeep = true; }
+
+/** Returns the tables that it leaves. It has ended. */
+@Nullable SurvivingTables leftTables() { return parked; }
+
+/** Whether it would leave any if it were parked, as of the last order. Any thread may ask. */
+boolean hasTablesToKeep() { return hasTablesToKeep; }
+
+private void park() { if (owner != null && owner.hasTablesToKeep()) { parked = owner.park(); owner = null; } else if (owner != null) { dropOwner(); } }
 
     @Override
     protected long advance() {
@@ -121,8 +138,9 @@ public final class SearchWorker extends Actor {
     @Override
     protected void fail(SearchMessage.Failure failure) {
         List<Sighting> unreported = owner == null ? List.of() : owner.takeSightings();
-        dropOwner();
-        if (!retired) {
+        dropOwner(); retire(failure, unreported); }
+
+private void retire(SearchMessage.Failure failure, List<Sighting> unreported) { if (!retired) {
             retired = true;
             send(session.coordinator(), failure.from(seat.number(), unreported));
         }
@@ -135,8 +153,6 @@ public final class SearchWorker extends Actor {
 
     private void dropOwner() {
         if (owner != null) {
-            owner.close();
-            owner = null;
-        }
+            owner.close(); owner = null; } if (parked != null) { parked.close(); parked = null; } hasTablesToKeep = false;
     }
 }

@@ -1,5 +1,10 @@
 package org.reachline.explore.worker;
 
+import java.util.BitSet;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.group.SearchEnvironment;
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterators;
@@ -33,7 +38,13 @@ import org.reachline.states.part.GraphManifest;
 
 /** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
 final class ShardOwner implements AutoCloseable {
-    private final SearchSession session;
+    /** A flush comes before the first epoch of its attempt. */
+private static final int FLUSH_EPOCH = 0;
+
+/** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
+private static final int MEMORY_PER_RESENT_BYTE = 32;
+
+private final SearchSession session;
     private final Actor worker;
     private final SearchParty seat;
     private final BiConsumer<SearchParty, SearchMessage> network;
@@ -50,7 +61,10 @@ final class ShardOwner implements AutoCloseable {
     /** They are {@link Shards} until the states are counted, and may then be {@link BackwardShards}. */
     private ShardExchange shards;
 
-    private @Nullable RoundKeeper rounds;
+    /** The same shards, for as long as a later attempt could search on with them. */
+private @Nullable SurvivingTables surviving;
+
+private @Nullable RoundKeeper rounds;
     private @Nullable BatchExchange exchange;
     private @Nullable StateReader reader;
     private @Nullable CheckpointWriter writer;
@@ -68,22 +82,36 @@ final class ShardOwner implements AutoCloseable {
     private boolean counted;
     private boolean outgrown;
     private boolean starved;
+
+/** Whether lost shards are being made again. */
+private boolean repairing;
+
     private Activity activity = Activity.WAITING;
 
-    ShardOwner(
-            SearchSession session,
-            Actor worker,
-            SearchParty seat,
-            WaveOrder.Join join,
-            BiConsumer<SearchParty, SearchMessage> network) {
+    /** Makes the owner of a worker that joins, with new tables. */
+static ShardOwner joining(SearchSession session, Actor worker, SearchParty seat, WaveOrder.Join join, BiConsumer<SearchParty, SearchMessage> network) {
+  MemoryPool memory = session.environment().memory();
+  Note room = new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes()));
+  Shards shards = Tables.open(session, seat, join);
+  ShardOwner owner = new ShardOwner(session, worker, seat, join, shards, network);
+  owner.surviving = shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
+  owner.notes.add(room);
+  return owner;
+}
+
+/** Makes the owner of the tables that an earlier attempt has left. Its first report tells of them. */
+static ShardOwner mustered(SearchSession session, Actor worker, SearchParty seat, SurvivingTables tables, BiConsumer<SearchParty, SearchMessage> network) {
+  ShardOwner owner = new ShardOwner(session, worker, seat, new WaveOrder.Join(session.plan(), tables.encoding, null), tables.shards, network);
+  owner.surviving = tables;
+  owner.notes.addAll(tables.muster(seat.number()));
+  return owner;
+}
+
+private ShardOwner(SearchSession session, Actor worker, SearchParty seat, WaveOrder.Join join, Shards shards, BiConsumer<SearchParty, SearchMessage> network) {
         this.session = session;
         this.worker = worker;
         this.seat = seat;
-        this.network = network;
-        MemoryPool memory = session.environment().memory();
-        notes.add(new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes())));
-        shards = Tables.open(session, seat, join);
-        setsNeedRounds = session.space().tuning().needsRounds()
+        this.network = network; this.shards = shards; setsNeedRounds = session.space().tuning().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();
         needsRounds = setsNeedRounds
@@ -100,9 +128,8 @@ final class ShardOwner implements AutoCloseable {
 
     void obey(WaveOrder order) {
         if (order instanceof WaveOrder.Assign assign) {
-            assign(assign);
-        }
-        if (exchange == null) {
+            assign(assign); } else if (order instanceof WaveOrder.Flush flush) { flush(flush, requireNonNull(surviving)); } else if (order instanceof WaveOrder.Repair repair) { repair(repair, requireNonNull(surviving)); }
+if (exchange == null) {
             return;
         }
         switch (order) {
@@ -111,7 +138,8 @@ final class ShardOwner implements AutoCloseable {
                     forward().addEntries();
                 }
             }
-            case WaveOrder.Load load -> load(load, exchange.owners());
+            case WaveOrder.Refire _ -> requireNonNull(surviving).shards.refire();
+case WaveOrder.Load load -> load(load, exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
                         session.environment(),
@@ -135,8 +163,7 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.KeepParts _ -> keepsParts = true;
             case WaveOrder.Save save -> save(save, exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
-                scout.close();
-                shards = owning
+                scout.close(); surviving = null; shards = owning
                         ? forward()
                                 .turnBackward(
                                         assignment.map(),
@@ -147,7 +174,7 @@ final class ShardOwner implements AutoCloseable {
                 assign(assignment);
             }
             case WaveOrder.OnSets(List<SetOrder> orders) -> take(orders);
-            case WaveOrder.Join _, WaveOrder.Assign _, WaveOrder.Leave _ -> {}
+            case WaveOrder.Join _, WaveOrder.Muster _, WaveOrder.Assign _, WaveOrder.Flush _, WaveOrder.Repair _, WaveOrder.Leave _ -> {}
         }
     }
 
@@ -176,7 +203,7 @@ final class ShardOwner implements AutoCloseable {
         } else {
             boolean busy = work(exchange);
             spend(Activity.BATCHES);
-            restNanos = exchange.sendIfDue(busy, phase == WaveOrder.Phase.HOLD);
+            restNanos = exchange.sendIfDue(busy, phase == WaveOrder.Phase.HOLD && !(busy && repairing));
             if (busy || scout(exchange)) {
                 restNanos = 0;
             }
@@ -195,8 +222,7 @@ final class ShardOwner implements AutoCloseable {
     }
 
     private void enter(WaveOrder.Phase next) {
-        phase = next;
-        if (rounds != null) {
+        phase = next; if (next == WaveOrder.Phase.EXPAND && surviving != null) { repairing = false; surviving.noteSearched(); } if (rounds != null) {
             rounds.obey(next != WaveOrder.Phase.EXPAND);
         }
     }
@@ -241,7 +267,8 @@ final class ShardOwner implements AutoCloseable {
         if (log.congested()) {
             return false;
         }
-        if (shards instanceof ShardSnapshots logging) {
+        // What is flushed may yet be dropped, so the log begins with the repair.
+if (shards instanceof ShardSnapshots logging && batches.epoch() != FLUSH_EPOCH) {
             logging.takeLogged(false).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
         }
         if (batches.deliver()) {
@@ -344,8 +371,7 @@ final class ShardOwner implements AutoCloseable {
                 shards instanceof Shards searching ? searching.takeWork() : 0,
                 networkBytes,
                 List.copyOf(notes));
-        notes.clear();
-        return status;
+        notes.clear(); if (surviving != null) { surviving.record(status); } return status;
     }
 
     List<Sighting> takeSightings() {
@@ -363,15 +389,45 @@ final class ShardOwner implements AutoCloseable {
             owning = self >= 0;
             phase = WaveOrder.Phase.HOLD;
             boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards);
-            exchange = new BatchExchange(session, shards, order, self, inRounds, needsRounds, network);
+            int count = order.owners().size();
+BatchLinks links = new BatchLinks(count, self, resendBytes(order.owners()));
+if (surviving != null) { surviving.beginEpoch(order, links); }
+exchange = new BatchExchange(session, shards, order.epoch(), order.owners(), IntStream.range(0, count).toArray(), links, inRounds, needsRounds, network);
             rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
             shards.assign(order.map(), self);
 
-            List<SearchMessage.Bundle> waiting = List.copyOf(early);
-            early.clear();
-            waiting.forEach(this::accept);
-        }
-    }
+            acceptEarly(); } }
+
+private void acceptEarly() { List<SearchMessage.Bundle> waiting = List.copyOf(early); early.clear(); waiting.forEach(this::accept); }
+
+private long resendBytes(List<SearchParty> owners) {
+  SearchEnvironment node = session.environment();
+  return surviving == null || session.isAlone(owners) ? 0 : Math.min(node.limits().resendBytes(), node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads());
+}
+
+private void flush(WaveOrder.Flush order, SurvivingTables tables) {
+  tables.noteSearched();
+  tables.absorbArrived();
+  exchange = new BatchExchange(session, shards, FLUSH_EPOCH, order.survivors(), order.indexes(), tables.links(), false, needsRounds, network);
+  exchange.resend(order.mostMissing()[order.survivors().indexOf(seat)]);
+  acceptEarly();
+}
+
+private void repair(WaveOrder.Repair order, SurvivingTables tables) {
+  BitSet lost = BitSet.valueOf(order.lost());
+  BitSet kept = order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat));
+  kept.andNot(lost);
+  tables.keepOnly(kept);
+  assign(order.assignment());
+  tables.shards.beginRepair(lost);
+  repairing = true;
+}
+
+/** Whether a fault now would leave it tables that another node's attempt could use. */
+boolean hasTablesToKeep() { return surviving != null && !outgrown && surviving.isWorthKeeping() && (exchange == null || !session.isAlone(exchange.owners())); }
+
+/** Takes the place of {@link #close}, and gives up its tables. It {@link #hasTablesToKeep}. */
+SurvivingTables park() { scout.close(); log.deleteUnsecured(); return requireNonNull(surviving); }
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {

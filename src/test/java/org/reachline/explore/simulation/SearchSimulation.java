@@ -85,7 +85,7 @@ final class SearchSimulation {
         uneven = random.nextBoolean();
         space = SmallSpace.of(task, bytesPerState, scouts, random);
         limits = new SearchLimits(
-                8 << random.nextInt(8),
+                8 << random.nextInt(8), seed % 4 == 1 ? 1 << 9 : 1 << 20,
                 2 << random.nextInt(4),
                 free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
@@ -252,7 +252,7 @@ final class SearchSimulation {
         SimulatedSearchNode leading = node(leader);
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
-                new Assignment(RUN, number, new byte[0], options, members, spares, () -> true), catalog.open(number));
+                new Assignment(RUN, number, new byte[0], options, members, spares, () -> true, number > 1), catalog.open(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);

@@ -12,7 +12,7 @@ import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.node.ActorHost;
 import org.reachline.explore.shard.StateSpaces;
-import org.reachline.explore.worker.SearchWorker;
+import org.reachline.explore.worker.WorkerThread;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
@@ -171,7 +171,7 @@ final class SimulatedSearchNode implements SearchEnvironment {
         Driver driver = new Driver(actor, afterwards);
         actor.wakeBy(() -> driver.stepAfter(0));
         actor.meterBy(
-                actor instanceof SearchWorker
+                actor instanceof WorkerThread
                         ? () -> workersHang ? 0 : timeline.nowNanos()
                         : () -> Math.min(timeline.nowNanos(), coordinatorOccupiedUntilNanos));
         driver.stepAfter(0);
@@ -201,14 +201,14 @@ final class SimulatedSearchNode implements SearchEnvironment {
             if (ended || wantedNanos != dueNanos) {
                 return;
             }
-            long freeNanos = actor instanceof SearchWorker ? occupiedUntilNanos : coordinatorOccupiedUntilNanos;
+            long freeNanos = actor instanceof WorkerThread ? occupiedUntilNanos : coordinatorOccupiedUntilNanos;
             if (timeline.nowNanos() < freeNanos) {
                 later(freeNanos - timeline.nowNanos(), () -> step(wantedNanos));
                 return;
             }
             dueNanos = Long.MAX_VALUE;
             long restNanos = actor.doWork();
-            working = restNanos == 0 && actor instanceof SearchWorker;
+            working = restNanos == 0 && actor instanceof WorkerThread;
             ended = restNanos == Actor.ENDED;
             if (ended) {
                 afterwards.run();

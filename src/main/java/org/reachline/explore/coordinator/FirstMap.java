@@ -1,0 +1,51 @@
+package org.reachline.explore.coordinator;
+
+import org.reachline.explore.shard.ShardMap;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.List;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.Stretches;
+/** Deals the shards to the ready workers of a search that starts. */
+final class FirstMap {
+private FirstMap() {}
+
+    /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
+    static ShardMap of(SearchSession session, SearchController.Parts parts, Manifest from, Crowding crowding) {
+        Optional<Stretches> stretches = session.space().stretches(from.encoding());
+int owners = parts.roster().ready().size();
+        if (parts.spill().spilling()) {
+            return ShardMap.even(new byte[0], owners);
+        }
+        if (stretches.isPresent()) {
+            return stretches.orElseThrow().deal(owners);
+        }
+        if (crowding == Crowding.NEEDS_EQUAL_PARTS) {
+            return ShardDealer.dealByRoom(parts.roster().ready(), parts.roster()::roomBytes);
+        }
+        boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
+        StateSpace space = session.space().under(from.encoding());
+        byte[] function = new RoundChoice(
+                        space, session.environment().limits().mostMachinesInRounds(), crowding, from.busyNanos())
+                .functionFor(
+                        parts.roster().ready(),
+                        from.weights().size(),
+                        (double) from.pendingWork(),
+                        from.shardFunction());
+        List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
+        Optional<Division> division = weighed && owners > 1 ? space.divideByWeight(weights) : Optional.empty();
+        return division.map(known -> new ShardMap(
+                        function, ShardDealer.dealAnew(known, owners).owners()))
+                .orElseGet(() -> ShardMap.even(function, owners));
+    }
+
+/** Does the same for a search that goes on with the tables of some survivors. */
+static ShardMap around(Survivors survivors, SearchSession session, List<SearchParty> owners) {
+  int groupSize = session.space().under(survivors.asCheckpoint().encoding()).divideByWeight(List.of()).map(Division::groupSize).orElse(1);
+  return survivors.deal(owners, groupSize);
+}
+}

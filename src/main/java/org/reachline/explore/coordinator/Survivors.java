@@ -1,0 +1,121 @@
+package org.reachline.explore.coordinator;
+
+import java.util.Map;
+import org.reachline.explore.shard.ShardMap;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Collections;
+import org.reachline.explore.message.SearchParty;
+import java.util.Comparator;
+import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.WaveOrder;
+import java.util.ArrayList;
+import org.reachline.explore.message.SearchPast;
+import java.util.function.ToLongFunction;
+import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
+/**
+ * The workers whose tables from an earlier attempt fit together, and the shards that none of them holds. It needs nothing but their own
+ * reports, so the earlier coordinator may be among the lost. Immutable.
+ *
+ * <p>A shard that was being moved, restored or repaired counts as lost. So do those of a worker that cannot send again all that the others lack.
+ */
+final class Survivors {
+    private final List<KeptShards> tables;
+    private final List<SearchParty> workers;
+
+    /** Whether all owners of the last epoch had their shards, so that successors may have been in flight. */
+    private final boolean searched;
+
+    private Survivors(List<KeptShards> tables, boolean searched, List<SearchParty> mustered) {
+        this.tables = tables;
+        this.searched = searched;
+        Map<Integer, SearchParty> byNumber = Maps.uniqueIndex(mustered, SearchParty::number);
+        workers = tables.stream().map(one -> requireNonNull(byNumber.get(one.worker()))).toList();
+    }
+
+    /** Returns nothing if no shard is left whole. */
+    static Optional<Survivors> among(List<SearchParty> mustered, List<KeptShards> reports) {
+        Optional<SearchPast.Start> newest = reports.stream().map(one -> one.past().start()).max(SearchPast.Start.OLDEST_FIRST);
+        List<KeptShards> related = reports.stream().filter(one -> newest.equals(Optional.of(one.past().start()))).sorted(Comparator.comparingInt(KeptShards::worker)).toList();
+        int epoch = related.stream().mapToInt(KeptShards::epoch).max().orElse(0);
+        boolean searched = related.stream().anyMatch(one -> one.epoch() == epoch && one.searched());
+        List<KeptShards> usable = searched
+                ? withoutGaps(related.stream().filter(one -> one.epoch() == epoch).toList())
+                : related.stream().filter(one -> one.unmoved().length > 0).toList();
+        return usable.isEmpty() ? Optional.empty() : Optional.of(new Survivors(usable, searched, mustered));
+    }
+
+    private static List<KeptShards> withoutGaps(List<KeptShards> all) {
+        List<KeptShards> left = new ArrayList<>(all);
+        for (KeptShards sender : all) {
+            if (left.stream().anyMatch(receiver -> receiver.batches().received()[sender.index()] < sender.batches().forgotten()[receiver.index()])) {
+                left.remove(sender);
+            }
+        }
+        return left;
+    }
+
+    List<SearchParty> workers() {
+        return workers;
+    }
+
+    /** Returns how many owners the search had. */
+    int formerOwners() {
+        return tables.stream().mapToInt(one -> one.batches().sent().length).max().orElseThrow();
+    }
+
+    /** Returns them as a checkpoint without files. Its states include those of shards that were being moved. */
+    Manifest asCheckpoint() {
+        KeptShards latest = Collections.max(tables, Comparator.comparingInt(KeptShards::epoch));
+        return new Manifest(List.of(), List.of(), latest.encoding(), latest.function(), sum(KeptShards::states), sum(KeptShards::pendingWork), List.of(), 0,
+                latest.past().networkBytes(), latest.past().busyNanos() + sum(one -> one.epoch() == latest.epoch() ? one.busyNanos() : 0), false);
+    }
+
+    /** Returns the order that delivers what was in flight between them, unless nothing that matters can have been. */
+    Optional<WaveOrder.Flush> flush() {
+        return searched
+                ? Optional.of(new WaveOrder.Flush(workers, tables.stream().mapToInt(KeptShards::index).toArray(), tables.stream().mapToInt(this::mostMissing).toArray()))
+                : Optional.empty();
+    }
+
+    private int mostMissing(KeptShards sender) {
+        return tables.stream().mapToInt(receiver -> sender.batches().sent()[receiver.index()] - receiver.batches().received()[sender.index()]).max().orElseThrow();
+    }
+
+    BitSet lost() {
+        BitSet lost = new BitSet();
+        tables.forEach(one -> lost.or(shardsOf(one)));
+        lost.flip(0, ShardMap.SHARDS);
+        return lost;
+    }
+
+    /**
+     * Leaves each survivor its shards. All owners get equal parts of the lost ones, since making those again is the work at hand. Each part
+     * is a run of neighbours, as {@link org.reachline.explore.shard.Stretches} need.
+     *
+     * @param owners the survivors, and perhaps other workers
+     * @param groupSize so many shards in a row stay together
+     */
+    ShardMap deal(List<SearchParty> owners, int groupSize) {
+        short[] dealt = new short[ShardMap.SHARDS];
+        for (int survivor = 0; survivor < tables.size(); survivor++) {
+            short owner = (short) owners.indexOf(workers.get(survivor));
+            shardsOf(tables.get(survivor)).stream().forEach(shard -> dealt[shard] = owner);
+        }
+        BitSet lost = lost();
+        int[] groups = lost.stream().map(shard -> shard / groupSize).distinct().toArray();
+        lost.stream().forEach(shard -> dealt[shard] = (short) (Arrays.binarySearch(groups, shard / groupSize) * owners.size() / groups.length));
+        return new ShardMap(asCheckpoint().shardFunction(), dealt);
+    }
+
+    private BitSet shardsOf(KeptShards one) {
+        return BitSet.valueOf(searched ? one.owned() : one.unmoved());
+    }
+
+    private long sum(ToLongFunction<KeptShards> value) {
+        return tables.stream().mapToLong(value).sum();
+    }
+}

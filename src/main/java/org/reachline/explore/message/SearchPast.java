@@ -1,0 +1,17 @@
+package org.reachline.explore.message;
+
+import java.util.Comparator;
+import org.reachline.explore.shard.Sighting;
+import java.util.List;
+/**
+ * What a search has found and spent up to a consistent cut. Every owner remembers it, so that it outlasts the coordinator and the owners
+ * that had these states before.
+ */
+public record SearchPast(Start start, List<Sighting> sightings, long busyNanos, long networkBytes) {
+    public static final SearchPast NONE = new SearchPast(new Start(0, 0), List.of(), 0, 0);
+
+    /** Names one set of workers that have divided the shards between them, by the attempt and the lowest number that they can have. */
+    public record Start(long attempt, int firstWorker) {
+        public static final Comparator<Start> OLDEST_FIRST = Comparator.comparingLong(Start::attempt).thenComparingInt(Start::firstWorker);
+    }
+}

@@ -1,0 +1,31 @@
+package org.reachline.explore.shard;
+
+import java.util.BitSet;
+/**
+ * Makes lost shards again from the states that their neighbours still hold. Used by the owner's thread.
+ *
+ * <p>The lost shards are dealt out empty. Every owner then fires the steps of its expanded states again, and sends on just the successors
+ * that lie in lost shards. Afterwards each successor of an expanded state is again held by its owner, and the search can go on. See
+ * {@code journal/mending-a-search.md}.
+ */
+public interface ShardRepair {
+    /** Whether it still holds its states in a form in which they can be searched. */
+    default boolean canResume() {
+        return true;
+    }
+
+    /** Gives up any snapshot, count or repair that is under way. Its states stay, and so does what is outgoing. */
+    void resume();
+
+    /**
+     * Follows an {@link ShardExchange#assign} under which no owner holds a state of these shards. Nothing is outgoing or in flight. The repair lasts
+     * until the next {@link ShardExchange#expand}.
+     */
+    void beginRepair(BitSet lost);
+
+    /**
+     * Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
+     * When they have settled after that too, each owner's counts are those of the states that it holds.
+     */
+    void refire();
+}

@@ -1,0 +1,60 @@
+package org.reachline.explore.worker;
+
+import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.Batch;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.List;
+/**
+ * One owner's end of its links to the others during one epoch. It numbers the batches that leave, and keeps the latest of them. It outlasts
+ * the attempt, so that the next can make up for the batches that a fault has cost. Used by that worker's thread.
+ */
+final class BatchLinks {
+    /** About what a batch takes on the heap besides its content. */
+    private static final int BYTES_PER_BATCH = 64;
+
+    final Inbox inbox;
+
+    /** This owner's index, or {@link Batch#NO_OWNER}. */
+    final int self;
+
+    private final long mostBytes;
+    private final int[] sent;
+    private final int[] forgotten;
+    private final Deque<Batch> latest = new ArrayDeque<>();
+    private long latestBytes;
+
+    BatchLinks(int owners, int self, long mostBytes) {
+        this.self = self;
+        this.mostBytes = mostBytes;
+        inbox = new Inbox(owners);
+        sent = new int[owners];
+        forgotten = new int[owners];
+    }
+
+    int owners() {
+        return sent.length;
+    }
+
+    /** Returns a batch as the next one to an owner. */
+    Batch address(Batch content, int owner) {
+        Batch batch = content.addressed(owner, self, sent[owner]++);
+        latest.add(batch);
+        latestBytes += BYTES_PER_BATCH + batch.content().length;
+        while (latestBytes > mostBytes) {
+            Batch oldest = latest.remove();
+            latestBytes -= BYTES_PER_BATCH + oldest.content().length;
+            forgotten[oldest.owner()]++;
+        }
+        return batch;
+    }
+
+    /** Returns the last so many batches to each other owner, as far as it still has them. */
+    List<Batch> lastToEach(int count) {
+        return latest.stream().filter(batch -> batch.owner() != self && batch.sequence() >= sent[batch.owner()] - count).toList();
+    }
+
+    KeptShards.BatchCounts counts() {
+        return new KeptShards.BatchCounts(sent.clone(), inbox.received(), forgotten.clone());
+    }
+}

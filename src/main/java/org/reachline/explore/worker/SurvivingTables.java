@@ -1,0 +1,129 @@
+package org.reachline.explore.worker;
+
+import org.reachline.explore.shard.ShardMap;
+import java.util.stream.Stream;
+import org.reachline.explore.message.Batch;
+import org.reachline.explore.message.WaveReport;
+import java.util.BitSet;
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.explore.shard.MemoryShards;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.SearchPast;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.shard.SightingLog;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+/**
+ * One worker's tables in memory, with all that a later attempt must know to go on with them. They stay with the thread that made them, which
+ * alone uses this, and pass from one worker of that thread to the next.
+ */
+final class SurvivingTables implements AutoCloseable {
+    final MemoryShards shards;
+    final byte[] encoding;
+
+    private final SightingLog sightings = new SightingLog();
+    private WaveOrder.@Nullable Assign assignment;
+    private BatchLinks links = new BatchLinks(0, Batch.NO_OWNER, 0);
+
+    /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
+    private BitSet whole = new BitSet();
+
+    private boolean searched;
+    private long busyNanos;
+
+    SurvivingTables(MemoryShards shards, byte[] encoding) {
+        this.shards = shards;
+        this.encoding = encoding;
+    }
+
+    /** Whether a later attempt could have a use for them. */
+    boolean isWorthKeeping() {
+        return links.self != Batch.NO_OWNER && shards.canResume();
+    }
+
+    BatchLinks links() {
+        return links;
+    }
+
+    void beginEpoch(WaveOrder.Assign next, BatchLinks nextLinks) {
+        if (assignment == null || !Arrays.equals(assignment.map().function(), next.map().function())) {
+            whole.clear();
+        }
+        whole.and(next.map().shardsOf(nextLinks.self));
+        next.past().sightings().forEach(sightings::add);
+        assignment = next;
+        links = nextLinks;
+        searched = false;
+        busyNanos = 0;
+    }
+
+    /** Notes that all owners have all their shards of this epoch. */
+    void noteSearched() {
+        if (!searched) {
+            searched = true;
+            whole = owned();
+        }
+    }
+
+    /** Takes note of what is being reported, since the report may be lost. */
+    void record(WaveReport status) {
+        status.notesOf(Note.Sighted.class).forEach(note -> sightings.add(note.sighting()));
+        busyNanos += status.time().busyNanos();
+    }
+
+    /** Gives up the work of the earlier attempt, and returns what a worker with this number holds. */
+    List<Note> muster(int worker) {
+        shards.resume();
+        shards.takeSightings().forEach(sightings::add);
+        WaveOrder.Assign last = requireNonNull(assignment);
+        SearchPast past = last.past();
+        KeptShards kept = new KeptShards(worker, new SearchPast(past.start(), List.of(), past.busyNanos(), past.networkBytes()), encoding, last.map().function(), last.epoch(), links.self, searched,
+                owned().toLongArray(), whole.toLongArray(), links.counts(), Arrays.stream(shards.states()).sum(), shards.pendingWork(), busyNanos);
+        return Stream.<Note>concat(Stream.of(new Note.Survived(kept)), sightings.list().stream().map(Note.Sighted::new)).toList();
+    }
+
+    /** Takes in the batches that have arrived in order. The others will be sent again. */
+    void absorbArrived() {
+        links.inbox.dropEarly();
+        for (Batch batch; (batch = links.inbox.poll()) != null; ) {
+            shards.absorb(Compression.statesOf(batch));
+        }
+    }
+
+    /** Drops all that is outgoing, and the states of all but some shards, which it holds whole. It may look at every state. */
+    void keepOnly(BitSet kept) {
+        BitSet lacking = (BitSet) kept.clone();
+        lacking.andNot(whole);
+        checkState(lacking.isEmpty(), "a worker is assigned shards that it does not hold");
+        shards.resume();
+        dropOutgoing();
+        if (assignment != null && !kept.equals(owned())) {
+            short[] owners = new short[ShardMap.SHARDS];
+            Arrays.fill(owners, (short) 1);
+            kept.stream().forEach(shard -> owners[shard] = 0);
+            shards.assign(new ShardMap(assignment.map().function(), owners), 0);
+            dropOutgoing();
+        }
+        whole = kept;
+    }
+
+    private void dropOutgoing() {
+        while (shards.hasOutgoing()) {
+            Interruption.poll();
+            shards.drain((_, _) -> {});
+        }
+    }
+
+    private BitSet owned() {
+        return requireNonNull(assignment).map().shardsOf(links.self);
+    }
+
+    @Override
+    public void close() {
+        shards.close();
+    }
+}

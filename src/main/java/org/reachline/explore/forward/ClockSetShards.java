@@ -173,7 +173,7 @@ private @Nullable SetRefiring refiring;
     }
 
     @Override
-    public void addEntries() { router.takeOnly(null);
+    public void addEntries() {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
 
@@ -206,7 +206,7 @@ private @Nullable SetRefiring refiring;
 @Override public boolean canResume() { return !loaded; }
 
 @Override public void resume() {
-  refiring = null; router.takeOnly(null);
+  refiring = null;
   threads = 1; team.resize(1);
   if (uncounted != null) { counting.abandonEnd(); uncounted = null; }
   unlisted.clear();
@@ -215,7 +215,7 @@ private @Nullable SetRefiring refiring;
 
 @Override public void beginRepair(BitSet lostShards) {
   lost = lostShards;
-  router.takeOnly(lost);
+  
   // The sums of a group may have arrived without its markings.
   lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
 }
@@ -245,7 +245,7 @@ private @Nullable SetRefiring refiring;
     }
 
     @Override
-    public boolean expand() { router.takeOnly(null);
+    public boolean expand() {
         // By now all the markings that were moved or restored have arrived.
         unsown.forEach(this::sow);
         unsown = List.of();

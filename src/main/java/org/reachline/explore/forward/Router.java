@@ -67,7 +67,7 @@ final class Router implements ClockSets.Roots {
     private OwnedShards owners = OwnedShards.NONE;
     private @Nullable SliceTree slices;
 
-/** During a repair, the only shards whose states it takes. */
+/** If there is such a set, the only shards whose states it takes. */
 private @Nullable BitSet wanted;
 
     Router(SetGraph graph, MarkingStore store, CountingPlan counting, int batchBytes, MemoryAccount memory) {
@@ -102,8 +102,8 @@ private @Nullable BitSet wanted;
         slices = tree;
     }
 
-    /** Drops the states of all but some shards from now on, or of none if there is no such set. */
-void takeOnly(@Nullable BitSet shards) { wanted = shards; }
+/** Routes some states, and drops those of all but some shards. */
+void onlyFor(BitSet shards, Runnable routing) { wanted = shards; routing.run(); wanted = null; }
 
 /** Takes the images of some moves. */
     void route(StateSets from, Moves moves) {

@@ -16,15 +16,16 @@ final class SetRefiring {
     private final MarkingStore store;
     private final Expander expander;
     private final Router router;
-    private final VisitedCursor cursor;
+    private final BitSet lost;
+private final VisitedCursor cursor;
     private final boolean[] hasLostShards = new boolean[ShardFunction.GROUPS];
 
-    /** The router drops what is not for a lost shard. */
+    
     SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost) {
         graph = expander.graph;
         this.store = store;
         this.expander = expander;
-        this.router = router;
+        this.router = router; this.lost = lost;
         lost.stream().forEach(shard -> hasLostShards[ShardFunction.groupOf(shard)] = true);
         cursor = new VisitedCursor(store, group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP) < (group + 1) * ShardFunction.SHARDS_PER_GROUP);
     }
@@ -44,7 +45,7 @@ final class SetRefiring {
             moves.retain(sources, move -> hasLostShards[ShardFunction.groupOfClocks(moves.clockHashes[move])]);
         }
         graph.findImages(sources, moves);
-        router.route(sources, moves);
+        router.onlyFor(lost, () -> router.route(sources, moves));
         return expander.adapt(sources.size, graph.sets().diagrams().work() - before);
     }
 }

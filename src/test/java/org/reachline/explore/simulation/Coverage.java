@@ -1,5 +1,7 @@
 package org.reachline.explore.simulation;
 
+import java.util.BitSet;
+import java.util.TreeMap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -72,8 +74,7 @@ final class Coverage {
         SOUGHT_TIME_LOCKS,
         WALKED_A_PATH,
         FOLLOWED_IDLE_SWITCHES_AT_ONCE,
-        STAYED_IN_A_CONE_ON_SEVERAL_NODES
-    }
+        STAYED_IN_A_CONE_ON_SEVERAL_NODES, REPAIRED, RESENT_BATCHES }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
 
@@ -83,7 +84,13 @@ final class Coverage {
     /** By epoch and owner: the last round in which it sent to another node. */
     final Table<Integer, Integer, Integer> lastRounds = HashBasedTable.create();
 
-    int spilledFiles;
+    /** By attempt: how many shards its last repair was to make again. */
+final Map<Long, Integer> lostShards = new TreeMap<>();
+
+/** The attempts whose owners were told to fire steps again. */
+final Set<Long> refired = new HashSet<>();
+
+int spilledFiles;
     private final SearchSimulation world;
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
@@ -131,12 +138,17 @@ final class Coverage {
                     Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
         } else if (envelope.message() instanceof SearchMessage.Wave wave) {
-            see(envelope, wave.order());
+            see(envelope, wave.order()); seeRepair(envelope.attempt(), wave.order());
             seeWords(envelope.attempt(), wave.order());
         }
     }
 
-    private void seeWords(long attempt, WaveOrder order) {
+    private void seeRepair(long attempt, WaveOrder order) {
+if (order instanceof WaveOrder.Flush flush) { note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0)); }
+else if (order instanceof WaveOrder.Repair repair) { lostShards.put(attempt, BitSet.valueOf(repair.lost()).cardinality()); note(Feature.REPAIRED, repair.lost().length > 0); }
+else if (order instanceof WaveOrder.Refire) { refired.add(attempt); } }
+
+private void seeWords(long attempt, WaveOrder order) {
         if (order instanceof WaveOrder.Join join && isTimed()) {
             int now = WordEncodings.turnsOf(join.encoding());
             note(Feature.TURNED_TO_WORDS, now == 1 && WordEncodings.turnsOf(world.space.chooseEncoding()) == 0);

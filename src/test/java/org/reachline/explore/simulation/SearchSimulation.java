@@ -1,5 +1,7 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.message.SearchMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -44,7 +46,10 @@ final class SearchSimulation {
     /** The time between the checkpoints of an attempt that is started calmly. */
     long checkpointMillis;
 
-    /** A test may replace them before it starts an attempt. */
+    /** While this holds, half of all bundles of batches are lost. */
+boolean losesBatches;
+
+/** A test may replace them before it starts an attempt. */
     SearchLimits limits;
 
     /** While there is one, each write of a file of states throws it. */
@@ -105,7 +110,15 @@ final class SearchSimulation {
     }
 
     /** Starts an attempt on some nodes, and leaves all faults and further attempts to the caller. */
-    Exploration startCalmly(List<Peer> group, List<Peer> spares) {
+    Exploration startCalmly(List<Peer> group, List<Peer> spares) { return startCalmly(group, spares, false); }
+
+/** Does as the scheduler after a fault: the nodes that answer keep their tables, and the next attempt goes on with those. */
+Exploration startAfterFault(List<Peer> group) {
+  peers.stream().map(this::node).filter(SimulatedSearchNode::answers).forEach(node -> node.host.interrupt(RUN, attempt));
+  return startCalmly(group, peers.stream().filter(peer -> !group.contains(peer)).toList(), true);
+}
+
+private Exploration startCalmly(List<Peer> group, List<Peer> spares, boolean afterFault) {
         faultsLeft = 0;
         CheckOptions options = new CheckOptions(
                 false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, checkpointMillis);
@@ -115,7 +128,7 @@ final class SearchSimulation {
         return node(group.getFirst())
                 .host
                 .start(
-                        new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort),
+                        new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort, afterFault),
                         catalog.open(attempt));
     }
 
@@ -155,7 +168,9 @@ final class SearchSimulation {
         return nodes.get(peer);
     }
 
-    boolean dropsMessage() {
+    boolean drops(Envelope envelope) { return (losesBatches && envelope.message() instanceof SearchMessage.Bundle && random.nextBoolean()) || dropsMessage(); }
+
+boolean dropsMessage() {
         boolean drops = faultsLeft > 0 && random.nextDouble() < dropChance;
         if (drops) {
             spendFault();

@@ -122,7 +122,7 @@ final class SimulatedSearchNode implements SearchEnvironment {
             return 0;
         }
         world.coverage.sending(envelope);
-        if (!world.dropsMessage()) {
+        if (!world.drops(envelope)) {
             SimulatedSearchNode receiver = world.node(to);
             int maxMillis = world.random.nextInt(ONE_STRAGGLER_IN) == 0 ? STRAGGLER_MILLIS : NETWORK_MILLIS;
             receiver.later(timeline.delayNanos(maxMillis), () -> {

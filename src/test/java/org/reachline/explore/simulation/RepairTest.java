@@ -1,0 +1,250 @@
+package org.reachline.explore.simulation;
+
+import java.util.stream.LongStream;
+import org.reachline.platform.transport.Peer;
+import java.util.function.BooleanSupplier;
+import org.reachline.explore.untimed.PackedSpace;
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.reachline.explore.shard.ShardMap;
+import java.time.Duration;
+import java.util.Optional;
+import org.reachline.explore.shard.WorkLimits;
+import java.util.SplittableRandom;
+import org.reachline.testing.Models;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.reachline.model.task.Progress;
+import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.Exploration;
+import java.util.List;
+import org.reachline.model.task.Task;
+import org.reachline.explore.Assignment;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.states.encoding.PackedGraphs;
+import org.junit.jupiter.api.Test;
+import java.util.Comparator;
+import org.reachline.explore.forward.WordEncodings;
+import java.util.function.LongPredicate;
+import org.reachline.platform.store.Store;
+import com.google.common.base.Ascii;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Searches that lose nodes, and go on with the tables of the others. {@code -Drepair.first=SEED -Drepair.seeds=N} replays a failure, or tries
+ * more seeds.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class RepairTest {
+    private static final long FIRST_SEED = Long.getLong("repair.first", 0);
+    private static final int SEEDS = Integer.getInteger("repair.seeds", 8);
+    private static final int NODES = 7;
+    private static final Duration LIMIT = Duration.ofHours(1);
+
+    enum Kind { SETS, FREE_SETS, WORDS, PACKED }
+
+    /** One search on five of the nodes. Only the tables of its survivors can save it work, since it has no checkpoints unless a test asks for them. */
+    private static final class Search {
+        final SearchSimulation world;
+        final List<Peer> group;
+        final long states;
+        Exploration attempt;
+        long attempts = 1;
+
+        Search(Kind kind, long seed, Duration betweenCheckpoints) {
+            Task line = LongStream.iterate(1_000 * seed, next -> next + 1).mapToObj(SmallLines::task).filter(one -> PlainExplorer.explore(one).work().exploredStates() > 300).findFirst().orElseThrow();
+            Task task = kind == Kind.PACKED ? UntimedTasks.of(line).orElse(COUNTERS) : line;
+            WorkLimits portions = new WorkLimits(8 << (seed % 4), 64 << (seed % 5));
+            world = new SearchSimulation(seed, task, 0, NODES, false, kind == Kind.FREE_SETS);
+            world.space = new SmallSpace(
+                    kind == Kind.PACKED ? new PackedSpace(task, new PackedGraphs(task, Store.NONE), portions) : new ClockSetSpace(task, portions),
+                    1, 0, kind != Kind.PACKED && (kind == Kind.FREE_SETS || seed % 3 > 0), (_, _) -> Optional.empty());
+            if (kind == Kind.WORDS) {
+                world.space = world.space.beginningWith(WordEncodings.last());
+            }
+            world.checkpointMillis = betweenCheckpoints.toMillis();
+            states = PlainExplorer.explore(task).work().exploredStates();
+            group = new ArrayList<>(world.peers.subList(0, NODES - 2));
+            attempt = world.startCalmly(group, world.peers.subList(NODES - 2, NODES));
+        }
+
+        Search(Kind kind, long seed) {
+            this(kind, seed, Duration.ofDays(1));
+        }
+
+        /** Returns false if the search has ended first. */
+        boolean runUntil(BooleanSupplier condition) {
+            world.timeline.runUntil(() -> condition.getAsBoolean() || attempt.outcome().isDone(), LIMIT);
+            return !attempt.outcome().isDone() || attempt.outcome().isCompletedExceptionally();
+        }
+
+        boolean runToPart(double part) {
+            return runUntil(() -> attempt.progress().phase() != Progress.Phase.RESTORING && attempt.progress().states() >= part * states);
+        }
+
+        boolean runFor(int mostMillis) {
+            long endNanos = world.timeline.nowNanos() + world.random.nextLong(mostMillis * 1_000_000L);
+            return runUntil(() -> world.timeline.nowNanos() >= endNanos);
+        }
+
+        /** Destroys a member, which may be the coordinator. Half of the time an empty node takes its place. */
+        void lose() {
+            Peer victim = group.remove(world.random.nextInt(group.size()));
+            world.node(victim).disk.wipe();
+            world.restart(world.node(victim));
+            List<Peer> others = world.peers.stream().filter(peer -> !group.contains(peer)).toList();
+            if (group.size() < 3 || world.random.nextBoolean()) {
+                group.add(others.get(world.random.nextInt(others.size())));
+            }
+        }
+
+        void goOn() {
+            world.losesBatches = false;
+            attempt = world.startAfterFault(group);
+            attempts++;
+        }
+
+        /** Returns whether any attempt went on with the tables of survivors. */
+        boolean finish() {
+            world.awaitRightOutcome(attempt);
+            world.timeline.runUntil(() -> false, Duration.ofMinutes(2));
+            assertThat(world.peers).allMatch(peer -> world.node(peer).memory().usedBytes() == 0, "has freed its memory");
+            return !world.coverage.refired.isEmpty(); }
+    }
+
+    private static final Task COUNTERS = Task.of(Models.parse("""
+            module Counter { place left = 7, done  transition count : left -> done  transition undo : done -> left }
+            configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter }
+            """));
+
+    @ParameterizedTest
+    @EnumSource
+    void theLossOfAnyNodeCostsNoCountAndNotAllStates(Kind kind) {
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed);
+            if (search.runToPart(search.world.random.nextDouble(0.2, 1))) {
+                search.lose();
+                search.runFor(3_000);
+                search.goOn();
+            }
+            return search.finish();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void batchesThatAreLostOnTheirWayAreMadeUpFor(Kind kind) {
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed);
+            search.runToPart(0.3);
+            search.world.losesBatches = true;
+            if (search.runFor(4_000)) {
+                if (seed % 2 == 0) {
+                    search.lose();
+                }
+                search.goOn();
+            }
+            return search.finish();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSecondNodeMayBeLostInMidRepair(Kind kind) {
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed);
+            search.runToPart(0.5);
+            search.lose();
+            search.goOn();
+            search.runUntil(() -> search.world.coverage.refired.contains(search.attempts));
+            search.world.losesBatches = seed % 2 == 0;
+            if (search.runFor(200)) {
+                search.lose();
+                search.goOn();
+            }
+            return search.finish();
+        });
+    }
+
+    /** The faults fall into every phase, also into moves, checkpoints and the count. A paused node comes back with stale tables. */
+    @ParameterizedTest
+    @EnumSource
+    void everyCountIsExactAfterManyFaults(Kind kind) {
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed, seed % 2 == 0 ? Duration.ofMillis(500) : Duration.ofDays(1));
+            SplittableRandom random = search.world.random;
+            for (int fault = 1; fault <= 12 && (random.nextBoolean() || search.runToPart(fault / 12.0)) && search.runFor(2_000); fault++) {
+                List<Peer> absent = List.of();
+                switch (random.nextInt(4)) {
+                    case 0 -> search.lose();
+                    case 1 -> absent = List.of(search.group.get(random.nextInt(search.group.size())));
+                    case 2 -> search.world.losesBatches = true;
+                    default -> search.attempt.resize(search.world.peers.stream()
+                            .sorted(Comparator.comparing(peer -> !peer.equals(search.group.getFirst())))
+                            .map(peer -> new Assignment.Member(peer, 1)).toList());
+                }
+                absent.forEach(peer -> search.world.node(peer).pause(Duration.ofSeconds(2).toNanos()));
+                search.runFor(1_500);
+                search.group.removeAll(absent);
+                search.goOn();
+                search.group.addAll(absent);
+            }
+            return search.finish();
+        });
+    }
+
+    @Test
+    void onlyTheShardsOfTheLostNodeAreMadeAgain() {
+        Search search = new Search(Kind.SETS, 13);
+        search.runToPart(0.5);
+        search.lose();
+        search.goOn();
+
+        assertThat(search.finish()).isTrue();
+        assertThat(search.world.coverage.lostShards.get(2L)).isBetween(1, ShardMap.SHARDS / 3);
+    }
+
+    @Test
+    void tablesThatNoAttemptComesForAreFreed() {
+        Search search = new Search(Kind.SETS, 13);
+        search.runToPart(0.5);
+        search.group.forEach(peer -> search.world.node(peer).host.interrupt("run", 1));
+
+        search.world.timeline.runUntil(() -> false, Duration.ofSeconds(5));
+        assertThat(search.group).allMatch(peer -> search.world.node(peer).memory().usedBytes() > 0);
+        search.world.timeline.runUntil(() -> false, Duration.ofSeconds(20));
+        assertThat(search.group).allMatch(peer -> search.world.node(peer).memory().usedBytes() == 0);
+    }
+
+    @Test
+    void keptTablesGiveWayToOtherWork() {
+        Search search = new Search(Kind.SETS, 13);
+        search.runToPart(0.5);
+        SimulatedSearchNode node = search.world.node(search.group.getLast());
+        node.host.interrupt("run", 1);
+        search.world.timeline.runUntil(() -> false, Duration.ofSeconds(2));
+        long otherBytes = SimulatedSearchNode.MEMORY_BYTES * 3 / 5;
+
+        node.memory().reserve(otherBytes);
+        search.world.timeline.runUntil(() -> false, Duration.ofSeconds(1));
+
+        assertThat(node.memory().usedBytes()).isEqualTo(otherBytes);
+    }
+
+    /** Each seed must give the right answer. A fault may come too late, or fall into a move that leaves no shard whole. */
+    private static void assertMostResume(LongPredicate resumes) {
+        List<String> failures = new ArrayList<>();
+        int resumed = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+            try {
+                resumed += resumes.test(seed) ? 1 : 0;
+            } catch (AssertionError | RuntimeException e) {
+                failures.add("seed " + seed + ": " + Ascii.truncate(e.toString(), 400, "..."));
+            }
+        }
+        assertThat(failures).isEmpty();
+         assertThat(resumed).isGreaterThanOrEqualTo(SEEDS / 2);
+    }
+}

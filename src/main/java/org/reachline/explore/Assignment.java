@@ -14,7 +14,6 @@ import org.reachline.platform.transport.Peer;
  * @param members the nodes that explore, the coordinator first
  * @param spares other nodes that may hold copies of checkpoints when all members share a machine
  * @param maySpill is asked when the memory is full whether states go to disk; that is slow, so only if no more can be had
- * @param afterFault whether its members may still have the tables of an attempt that a fault has ended
  */
 public record Assignment(
         String run,
@@ -23,9 +22,9 @@ public record Assignment(
         CheckOptions options,
         List<Member> members,
         List<Peer> spares,
-        BooleanSupplier maySpill, boolean afterFault) {
+        BooleanSupplier maySpill, PastFaults faults) {
 public Assignment(String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares, BooleanSupplier maySpill) {
-this(run, attempt, task, options, members, spares, maySpill, false); }
+this(run, attempt, task, options, members, spares, maySpill, PastFaults.NONE); }
 
 
 

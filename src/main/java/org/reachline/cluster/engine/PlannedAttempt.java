@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.explore.PastFaults;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
         byte[] task = spec.task().unpack();
         run = planner.start(task, spec.options(), attempt.role(), attempt.members(), members -> {
             exploration.complete(explorer.apply(new Assignment(
-                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill, attempt.afterFailure() && !local)));
+                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill, new PastFaults(attempt.afterFailure() && !local, attempt.absentMillis()))));
             return exploration.join();
         });
         if (attempt.afterFailure() && !local) {

@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.util.Map;
 import java.util.List;
 import org.reachline.check.RunRole;
 import org.reachline.explore.Assignment;
@@ -14,6 +15,7 @@ import org.reachline.platform.transport.Peer;
  * @param spares other nodes, for copies of checkpoints
  * @param afterFailure whether an earlier attempt failed, as opposed to being suspended
  * @param maySpill whether its states may go to disk, since no group has enough memory
+ * @param absentMillis by name, for how long the nodes that may hold its checkpoints have been missing
  */
 public record AttemptSpec(
         String job,
@@ -23,7 +25,11 @@ public record AttemptSpec(
         List<Peer> spares,
         RunRole role,
         boolean afterFailure,
-        boolean maySpill) {
+        boolean maySpill, Map<String, Long> absentMillis) {
+public AttemptSpec(String job, TaskSpec task, long number, List<Assignment.Member> members, List<Peer> spares, RunRole role, boolean afterFailure, boolean maySpill) {
+this(job, task, number, members, spares, role, afterFailure, maySpill, Map.of()); }
+
+
     /** Returns the name under which a task's run in some lane is dropped. A search goes by that of its task, as its files do. */
     public static String runName(TaskSpec task, int lane) {
         return lane == 0 ? task.run() : task.run() + "-" + lane;
@@ -34,6 +40,6 @@ public record AttemptSpec(
     }
 
     public AttemptSpec withMembers(List<Assignment.Member> group) {
-        return new AttemptSpec(job, task, number, group, spares, role, afterFailure, maySpill);
+        return new AttemptSpec(job, task, number, group, spares, role, afterFailure, maySpill, absentMillis);
     }
 }

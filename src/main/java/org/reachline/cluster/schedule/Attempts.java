@@ -94,18 +94,18 @@ Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         attempt.maySpill = shortages.maySpill(attempt);
         // A local check's first attempt may find what a killed process has left.
         boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();
-        AttemptSpec spec = new AttemptSpec(
+        List<byte[]> saved = run.composes() ? List.of() : checkpoints.entries(run.task.name());
+AttemptSpec spec = new AttemptSpec(
                 run.task.payer().id(),
                 run.task.spec,
                 attempt.number,
                 AttemptSeat.members(seats),
                 spares,
                 run.role(),
-                afterFailure,
-                attempt.maySpill);
+                afterFailure, attempt.maySpill, saved.isEmpty() ? Map.of() : fleet.absentMillis(environment.nowMillis()));
         shortages.reviewSpilling();
         attempt.coordinator()
-                .send(new LeaderOrder.Start(spec, run.composes() ? List.of() : checkpoints.entries(run.task.name())));
+                .send(new LeaderOrder.Start(spec, saved));
         run.task.tellVerdicts(attempt);
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
@@ -138,7 +138,8 @@ Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
                 attempt.reviewNeighbours(nowMillis);
             }
             attempt.reviewCheckpointTime();
-            attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
+            attempt.run.noteStates(attempt.progress.states());
+attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
@@ -283,7 +284,7 @@ Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
 /** Does the same, but a search's members keep their tables. If the next attempt soon follows on them, it makes only the other shards again. */
 void stopKeepingTables(Attempt attempt) {
   if (attempt.run.composes() || fleet.local) { stop(attempt, "stopped"); return; }
-  attempt.run.keepsTables = true;
+  attempt.run.keepTables(attempt.progress.states());
   release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, "stopped");
 }
 

@@ -24,7 +24,8 @@ final class CrashAttribution {
     static final int MOST_ENDED_NODES = 30;
 
     private static final int LOSSES_TO_SUSPECT = 2;
-    private static final int LOSSES_TO_PAUSE = 3;
+    private static final int MOST_SHARED_LOSSES = 3;
+private static final int LOSSES_TO_PAUSE = 3;
     private static final int LOSSES_TO_TRY_OTHERS = 3;
 
     /** So many origins are not all bad. */
@@ -70,7 +71,11 @@ final class CrashAttribution {
     private long shunsAnyUntilMillis = Long.MIN_VALUE;
     private long lostAtMillis;
     private long oldestLostMillis;
-    private boolean lostAlone;
+    
+/** The losses that it has shared with other jobs since the last that counted. */
+private int sharedLosses;
+
+private boolean lostAlone;
     private boolean anyTriedInVain;
 
     /** A try on a member that the catalog cannot spare even when all are up. */
@@ -90,7 +95,7 @@ final class CrashAttribution {
             if (!stoppedNodes.add(loss.node())) {
                 shun(loss);
             }
-        } else if (loss.failed() || losses.isEmpty() || !oneEvent(losses.getLast(), loss)) {
+        } else if (loss.failed() || ((losses.isEmpty() || !oneEvent(losses.getLast(), loss)) && countsAgainstIt(loss))) {
             losses.add(loss);
             trail.add(loss, ageMillis);
             setbacksByOrigin.put(loss.origin(), loss);
@@ -103,7 +108,17 @@ final class CrashAttribution {
         }
     }
 
-    /** Whether this work has most likely caused a loss that it was blamed for. */
+    /**
+ * A silent loss that has hit other jobs too says little about this work, so only every few of those count. Work that does end its nodes is
+ * still found out in a cluster where it never runs alone.
+ */
+private boolean countsAgainstIt(NodeLoss loss) {
+  boolean counts = ++sharedLosses >= Math.min(loss.jobs(), MOST_SHARED_LOSSES);
+  sharedLosses = counts ? 0 : sharedLosses;
+  return counts;
+}
+
+/** Whether this work has most likely caused a loss that it was blamed for. */
     boolean explains(NodeLoss loss) {
         return trail.explains(loss);
     }
@@ -117,7 +132,7 @@ final class CrashAttribution {
     }
 
     /** A node was lost that ran nothing under suspicion, so nodes crash for other reasons. */
-    void excuse(NodeLoss other) {
+    void excuse(NodeLoss other) { sharedLosses = 0;
         List<NodeLoss> excusable =
                 losses.stream().filter(loss -> other.failed() || !loss.failed()).toList();
         List<NodeLoss> alike = excusable.stream()
@@ -131,7 +146,7 @@ final class CrashAttribution {
         }
     }
 
-    void progressed() {
+    void progressed() { sharedLosses = 0;
         losses.clear();
         setbacksByOrigin.clear();
         anyTriedInVain = false;

@@ -30,7 +30,10 @@ final class Run {
     /** The disk adds about so many times what a search takes in memory. */
     private static final int DISK_TIME_PER_MEMORY_TIME = 2;
 
-    final AwaitedTask task;
+    /** Reports come at intervals, so a search is further than another only if it has this part more. */
+private static final int LEAST_GAIN_DIVISOR = 50;
+
+final AwaitedTask task;
     final int lane;
     final RetryPolicy retries = new RetryPolicy();
     final CrashAttribution suspicion = new CrashAttribution();
@@ -59,7 +62,12 @@ final class Run {
     List<WorkerHost> formerHosts = List.of();
 
     /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
-boolean keepsTables;
+private boolean keepsTables;
+
+/** The most states that it had at any fault that left it tables, or 0. */
+private long statesAtFault;
+
+private boolean awaitsFurtherStates;
 
 /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
     @Nullable
@@ -112,7 +120,20 @@ boolean keepsTables;
         return broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
     }
 
-    /** Whether a node's memory may hold tables that its next attempt would go on with. */
+    /** Its attempt is ending with so many states, and the members keep their tables. */
+void keepTables(long states) { keepsTables = true; statesAtFault = Math.max(statesAtFault, states); awaitsFurtherStates = statesAtFault > 0; }
+
+/**
+ * A search that goes on with its tables needs no checkpoint to get further. Once it is beyond all earlier attempts, their ends are no longer held against it,
+ * unless a node broke down.
+ */
+void noteStates(long states) {
+  if (awaitsFurtherStates && states - statesAtFault > statesAtFault / LEAST_GAIN_DIVISOR && !suspicion.endedANode()) {
+    awaitsFurtherStates = false; suspicion.progressed(); retries.forgetBreaks();
+  }
+}
+
+/** Whether a node's memory may hold tables that its next attempt would go on with. */
 boolean hasTablesOn(WorkerHost host) { return keepsTables && formerHosts.contains(host); }
 
 /** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. */

@@ -141,7 +141,7 @@ public final class Scheduler {
     /** Holds the last leader's breakdown against the work that its node had. Call it before any worker joins. */
     public void hear(Packet.LeaderBrokeDown lastWords) {
         Peer node = lastWords.node();
-        NodeLoss loss = new NodeLoss(node.name(), fleet.originOf(node), NodeLoss.Cause.FAILED, true, now(), now());
+        NodeLoss loss = new NodeLoss(node.name(), fleet.originOf(node), NodeLoss.Cause.FAILED, true, 1, now(), now());
         fleet.setCatalog(lead.catalogMembers().get());
         for (String name : lastWords.work()) {
             drivers.find(name)
@@ -302,8 +302,7 @@ public final class Scheduler {
                 host.peer().name(),
                 fleet.originOf(host),
                 host.causeOfLoss(),
-                host.catalogMember,
-                host.joinedMillis,
+                host.catalogMember, host.jobs(), host.joinedMillis,
                 now());
     }
 

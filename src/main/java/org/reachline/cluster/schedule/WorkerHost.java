@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.stream.Stream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -147,7 +148,10 @@ final class WorkerHost {
                 .toList();
     }
 
-    /** Whether it runs or drives anything under which a node was lost before. */
+    /** Returns how many jobs it drives or has attempts of. */
+int jobs() { return (int) Stream.concat(driven.stream(), attempts.keySet().stream().map(attempt -> attempt.payer)).distinct().count(); }
+
+/** Whether it runs or drives anything under which a node was lost before. */
     boolean hasSuspects() {
         return driven.stream().anyMatch(job -> job.suspicion.any())
                 || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());

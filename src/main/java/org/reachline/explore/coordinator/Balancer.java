@@ -52,7 +52,10 @@ final class Balancer {
      */
     private static final double LEAST_PART_UNMOVED = 0.4;
 
-    private static final int SEARCHING_PER_PAUSE = 8;
+    /** A new function moves every stored state. A search with more than so many of those for each pending one has too little left to gain. */
+private static final int MOST_STORED_PER_PENDING = 16;
+
+private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
     private static final int MOST_SAMPLES = 10_000;
@@ -63,7 +66,8 @@ final class Balancer {
     private final Optional<Stretches> stretches;
     private final Crowding crowding;
     private WaveOrder.Assign current;
-    private long memoryBytes;
+    private long storedStates;
+private long memoryBytes;
     private long usedNanos;
     private long machines;
     private long movedNanos;
@@ -111,7 +115,7 @@ final class Balancer {
         peakPending = Math.max(
                 (double) status.pendingWork(), peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
-        memoryBytes = status.memoryBytes();
+        memoryBytes = status.memoryBytes(); storedStates = status.totalStates();
         usedNanos = busyNanos;
         machines = RoundChoice.machinesOf(members.stream().map(Assignment.Member::peer));
         int useful = width();
@@ -245,10 +249,9 @@ final class Balancer {
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
-        Division division =
-                space.divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
-        if (dealsEqually()) {
-            int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
+        Division best = space.divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
+        Division division = mayHashAnew(owners.size()) ? best : new Division(function, best.shares(), best.groupSize());
+if (dealsEqually()) { int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1,
                     owners,
@@ -271,7 +274,10 @@ final class Balancer {
                         new WaveOrder.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));
     }
 
-    /** The workers have an assignment, for which they have held for some time. */
+    /** The last states of a search agree in many bits, so a sample of those would always ask for another function. A group that grows much moves most states anyway. */
+private boolean mayHashAnew(int owners) { return owners >= GROWTH_AT_ONCE * current.owners().size() || (double) storedStates <= MOST_STORED_PER_PENDING * peakPending; }
+
+/** The workers have an assignment, for which they have held for some time. */
     void adopt(WaveOrder.Assign assignment, long heldNanos, long busyNanos) {
         LOG.debug(
                 "epoch {}: {} owners, after a pause of {} ms",

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Map;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,14 +37,15 @@ final class CheckpointChooser {
     private final Set<Pointer> unusable = new HashSet<>();
     private final Set<String> lostFiles = new HashSet<>();
     private final Set<Peer> givenUp = new LinkedHashSet<>();
-    private long patienceNanos;
+    private Map<String, Long> absentMillis;
+private long patienceNanos;
     private @Nullable FileFinder finder;
 
     CheckpointChooser(
             SearchSession session,
             Actor coordinator,
             Checkpoints checkpoints,
-            Supplier<List<Assignment.Member>> members) {
+            Supplier<List<Assignment.Member>> members, Map<String, Long> absentMillis) { this.absentMillis = absentMillis;
         this.session = session;
         this.coordinator = coordinator;
         this.checkpoints = checkpoints;
@@ -65,13 +67,13 @@ final class CheckpointChooser {
     /** Gives a stranded checkpoint whose holders are back, if it is whole. */
     void returnTo(Pointer pointer, Consumer<Manifest> then) {
         lostFiles.clear();
-        givenUp.clear();
+        givenUp.clear(); absentMillis = Map.of();
         read(pointer, then);
     }
 
     /** Returns the patience for the files of the checkpoint that was found last. */
     ReaderPatience patience() {
-        return new ReaderPatience(patienceNanos, List.copyOf(givenUp));
+        return new ReaderPatience(patienceNanos, List.copyOf(givenUp), absentMillis);
     }
 
     void record(Note.Lost lost) {

@@ -23,7 +23,9 @@ final class CheckpointSpacing {
     /** A machine that searches alone loses its work only if the user ends it. */
     private static final int SEARCHING_PER_SAVING_ALONE = 60;
 
-    /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
+    private static final int LEAST_SEARCHING_PER_SAVING = 4;
+
+/** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
     private static final int EBB = 2;
 
     private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
@@ -87,7 +89,8 @@ final class CheckpointSpacing {
     private long intervalNanos(boolean alone, boolean spread) {
         long askedNanos = asked.getAsLong();
         if (alone || costNanos == 0) {
-            return Math.max(askedNanos, SEARCHING_PER_SAVING_ALONE * costNanos);
+            // One checkpoint that a busy machine has made slow must not put all but the first seconds at risk.
+return Math.max(askedNanos, Math.min(SEARCHING_PER_SAVING_ALONE * costNanos, Math.max(LEAST_SEARCHING_PER_SAVING * costNanos, 2 * (savedNanos - startNanos))));
         }
         long affordableNanos = Math.min(
                 SEARCHING_PER_SAVING * costNanos,

@@ -136,14 +136,14 @@ private final SearchController.Parts parts;
         mender = new CheckpointMender(session, this, checkpoints, roster::ready);
         stranded = new StrandedWatch(session, this, checkpoints);
         spill = new SpillPolicy(session, assignment.maySpill());
-        recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
+        recovery = new CheckpointChooser(session, this, checkpoints, handle::members, assignment.faults().absentMillis());
         scouting = new Scouting(session, ledger, handle);
         contest = new EncodingContest(session, ledger, handle);
         kept = new KeptStart(session, waves, handle);
         parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch()); startNanos = session.nanoTime();
         allowance = new TraceAllowance(session.environment().limits().traceMillis());
         if (!checkpoints.committed().isEmpty()) { handle.show(ledger.progress(Progress.Phase.RESTORING, 1)); }
-execute(assignment.afterFault() ? this::muster : this::startWithoutTables); }
+execute(assignment.faults().endedAnAttempt() ? this::muster : this::startWithoutTables); }
 
 private void muster() {
   roster.muster(handle.members(), survivors -> survivors.ifPresentOrElse(this::goOnWith, () -> roster.dismissAll(this::startWithoutTables)));

@@ -30,7 +30,7 @@ public final class FileFinder {
 
     private final SearchSession session;
     private final Actor actor;
-    private final long patienceNanos;
+    private final ReaderPatience patience;
     private final Map<String, Peer> upByName = new HashMap<>();
     private final Map<Peer, Long> silentSinceNanos = new HashMap<>();
     private final Set<Peer> givenUp;
@@ -40,7 +40,7 @@ public final class FileFinder {
     public FileFinder(SearchSession session, Actor actor, ReaderPatience patience, List<Peer> up) {
         this.session = session;
         this.actor = actor;
-        patienceNanos = patience.nanos();
+        this.patience = patience;
         givenUp = new LinkedHashSet<>(patience.givenUp());
         up.forEach(peer -> upByName.put(peer.name(), peer));
         upByName.put(session.environment().self().name(), session.environment().self());
@@ -89,7 +89,8 @@ public final class FileFinder {
         }
 
         void advance() {
-            dueNanos.keySet().removeIf(holder -> givenUp.contains(holder) && !isUp(holder));
+            dueNanos.keySet().stream().filter(holder -> !isUp(holder) && patience.nanosFor(holder) < 0).forEach(givenUp::add);
+dueNanos.keySet().removeIf(holder -> givenUp.contains(holder) && !isUp(holder));
             if (dueNanos.isEmpty()) {
                 end(onLost);
                 return;
@@ -116,7 +117,7 @@ public final class FileFinder {
                     _ -> {
                         asked.remove(holder);
                         dueNanos.replace(holder, session.nanoTime() + RETRY_NANOS);
-                        if (askedNanos - silentSinceNanos.computeIfAbsent(holder, _ -> askedNanos) > patienceNanos) {
+                        if (askedNanos - silentSinceNanos.computeIfAbsent(holder, _ -> askedNanos) > patience.nanosFor(holder)) {
                             givenUp.add(holder);
                         }
                     });

@@ -11,6 +11,7 @@ class CheckpointSpacingTest {
     private static final long SECOND = 1_000_000_000;
 
     private boolean afterFault;
+private boolean alone;
 
     @Test
     void cheapCheckpointsOfAGroupStayClose() {
@@ -34,11 +35,14 @@ class CheckpointSpacingTest {
         assertThat(savedSeconds(false, 100, _ -> 10 * SECOND)).containsExactly(1L, 2L, 4L, 8L, 16L, 32L, 64L);
     }
 
-    private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
+    @Test void slowCheckpointsOfASearchThatIsAloneRiskAtMostTwoThirds() { alone = true;
+assertThat(savedSeconds(false, 100, _ -> SECOND)).containsExactly(4L, 12L, 36L, 96L); }
+
+private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {
-            if (spacing.isDue(false, spread, now)) {
+            if (spacing.isDue(alone, spread, now)) {
                 spacing.recordSaved(costAtAge.applyAsLong(now), now);
                 saved.add(now / SECOND);
             }

@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.explore.PastFaults;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.SearchMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,15 +111,14 @@ boolean losesBatches;
     }
 
     /** Starts an attempt on some nodes, and leaves all faults and further attempts to the caller. */
-    Exploration startCalmly(List<Peer> group, List<Peer> spares) { return startCalmly(group, spares, false); }
+    Exploration startCalmly(List<Peer> group, List<Peer> spares) { return startCalmly(group, spares, PastFaults.NONE); }
 
 /** Does as the scheduler after a fault: the nodes that answer keep their tables, and the next attempt goes on with those. */
 Exploration startAfterFault(List<Peer> group) {
   peers.stream().map(this::node).filter(SimulatedSearchNode::answers).forEach(node -> node.host.interrupt(RUN, attempt));
-  return startCalmly(group, peers.stream().filter(peer -> !group.contains(peer)).toList(), true);
-}
+  return startCalmly(group, peers.stream().filter(peer -> !group.contains(peer)).toList(), new PastFaults(true, Map.of())); }
 
-private Exploration startCalmly(List<Peer> group, List<Peer> spares, boolean afterFault) {
+Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) {
         faultsLeft = 0;
         CheckOptions options = new CheckOptions(
                 false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, checkpointMillis);
@@ -128,7 +128,7 @@ private Exploration startCalmly(List<Peer> group, List<Peer> spares, boolean aft
         return node(group.getFirst())
                 .host
                 .start(
-                        new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort, afterFault),
+                        new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort, faults),
                         catalog.open(attempt));
     }
 
@@ -267,7 +267,7 @@ boolean dropsMessage() {
         SimulatedSearchNode leading = node(leader);
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
-                new Assignment(RUN, number, new byte[0], options, members, spares, () -> true, number > 1), catalog.open(number));
+                new Assignment(RUN, number, new byte[0], options, members, spares, () -> true, new PastFaults(number > 1, Map.of())), catalog.open(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);

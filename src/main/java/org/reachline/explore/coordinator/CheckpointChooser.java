@@ -64,7 +64,23 @@ private long patienceNanos;
                 });
     }
 
-    /** Gives a stranded checkpoint whose holders are back, if it is whole. */
+    /** Gives the best use of some survivors, or nothing if that is to dismiss them. It waits for no holder. */
+void planRepair(Survivors survivors, Consumer<Optional<RepairPlan>> then) {
+  ReaderPatience none = new ReaderPatience(0, List.of(), absentMillis);
+  Consumer<Optional<Checkpoints.Saved>> choose = newest -> then.accept(RepairPlan.choose(session.space(), survivors, newest, none));
+  if (checkpoints.committed().isEmpty()) { choose.accept(Optional.empty()); return; }
+  Pointer pointer = checkpoints.committed().getFirst();
+  finder = new FileFinder(session, coordinator, none, members.get().stream().map(Assignment.Member::peer).toList());
+  finder.find(pointer.manifest(), bytes -> {
+    Manifest manifest = Manifest.read(bytes);
+    checkpoints.learn(pointer, manifest);
+    // Its lost copies are then made again, whether or not the repair uses it.
+    checkpoints.resume(pointer, manifest);
+    choose.accept(checkpoints.basis());
+  }, () -> choose.accept(Optional.empty()));
+}
+
+/** Gives a stranded checkpoint whose holders are back, if it is whole. */
     void returnTo(Pointer pointer, Consumer<Manifest> then) {
         lostFiles.clear();
         givenUp.clear(); absentMillis = Map.of();

@@ -36,6 +36,7 @@ final class CheckpointSpacing {
     private long restoredNanos;
     private long widestFrontier;
     private boolean ebbing;
+private boolean repaired;
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
@@ -54,7 +55,10 @@ final class CheckpointSpacing {
         savedNanos = nowNanos;
     }
 
-    /** A checkpoint is written, and has held the search up for so long. */
+    /** The search has outlasted a fault with most of its tables, so it need not hurry to save them. */
+void recordRepaired() { repaired = true; }
+
+/** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
         savedNanos = nowNanos;
         widestFrontier = 0;
@@ -77,7 +81,7 @@ final class CheckpointSpacing {
      */
     boolean isDue(boolean alone, boolean spread, long nowNanos) {
         return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread)
-                || isDueAfterFault(savedNanos - restoredNanos, nowNanos);
+                || (!repaired && isDueAfterFault(savedNanos - restoredNanos, nowNanos));
     }
 
     private boolean isDueAfterFault(long intervalNanos, long nowNanos) {

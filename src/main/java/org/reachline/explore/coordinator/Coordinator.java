@@ -146,7 +146,8 @@ private final SearchController.Parts parts;
 execute(assignment.faults().endedAnAttempt() ? this::muster : this::startWithoutTables); }
 
 private void muster() {
-  roster.muster(handle.members(), survivors -> survivors.ifPresentOrElse(this::goOnWith, () -> roster.dismissAll(this::startWithoutTables)));
+  Runnable doWithout = () -> roster.dismissAll(this::startWithoutTables);
+  roster.muster(handle.members(), found -> found.ifPresentOrElse(survivors -> recovery.planRepair(survivors, plan -> plan.ifPresentOrElse(this::repair, doWithout)), doWithout));
 }
 
 private void startWithoutTables() {
@@ -154,13 +155,13 @@ private void startWithoutTables() {
   if (checkpoints.committed().isEmpty()) { kept.lookUp(this, options, start); } else { start.run(); }
 }
 
-private void goOnWith(Survivors survivors) {
+private void repair(RepairPlan plan) { Survivors survivors = plan.survivors();
   Manifest manifest = survivors.asCheckpoint();
   roster.retain(Set.copyOf(survivors.workers()));
   prepare(manifest, true);
   handle.show(ledger.progress(Progress.Phase.RESTORING, survivors.formerOwners()));
   roster.enlist(handle.members(), options.spread() > 0 ? Integer.MAX_VALUE : survivors.formerOwners(),
-      () -> newController(manifest, FirstMap.around(survivors, session, roster.ready())).repair(survivors));
+      () -> newController(manifest, plan.deal(session.space(), roster.ready())).repair(plan));
 }
 
 private void prepare(Manifest manifest, boolean hasStates) {

@@ -1,5 +1,8 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.message.ReaderPatience;
+import java.util.function.Consumer;
+import org.reachline.explore.message.WaveReport;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -11,12 +14,22 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.WaveOrder;
 
-/** Chooses who reads each file of a checkpoint. */
+/** Has some owners read files of a checkpoint, and chooses who reads each. */
 final class FileDealer {
-    private FileDealer() {}
+    /** Keeps the order to load them far below the largest message. */
+private static final int FILES_PER_ORDER = 4096;
+
+private FileDealer() {}
+
+/** Gives the status at the consistent cut at which they have read all. */
+static void load(List<StoredFile> files, List<SearchParty> owners, ReaderPatience patience, Waves waves, Poller poller, Consumer<WaveReport> then) {
+  int end = Math.min(files.size(), FILES_PER_ORDER);
+  waves.send(owners, new WaveOrder.Load(deal(files.subList(0, end), owners), patience), _ -> poller.settle(status -> {
+    if (end < files.size()) { load(files.subList(end, files.size()), owners, patience, waves, poller, then); } else { then.accept(status); } }));
+}
 
     /** A file is read on a node that holds it, if one of those has an owner. Among the candidates, the one with the fewest files so far gets it. */
-    static List<WaveOrder.Reading> deal(List<StoredFile> files, List<SearchParty> owners) {
+    private static List<WaveOrder.Reading> deal(List<StoredFile> files, List<SearchParty> owners) {
         ListMultimap<String, SearchParty> byNode =
                 Multimaps.index(owners, owner -> owner.node().name());
         Multiset<SearchParty> dealt = HashMultiset.create();

@@ -43,9 +43,4 @@ int owners = parts.roster().ready().size();
                 .orElseGet(() -> ShardMap.even(function, owners));
     }
 
-/** Does the same for a search that goes on with the tables of some survivors. */
-static ShardMap around(Survivors survivors, SearchSession session, List<SearchParty> owners) {
-  int groupSize = session.space().under(survivors.asCheckpoint().encoding()).divideByWeight(List.of()).map(Division::groupSize).orElse(1);
-  return survivors.deal(owners, groupSize);
-}
 }

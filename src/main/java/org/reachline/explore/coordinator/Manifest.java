@@ -27,7 +27,12 @@ record Manifest(
         long resumedStates,
         long networkBytes,
         long busyNanos,
-        boolean handedOver) {
+        boolean handedOver, SnapshotIndex index) {
+/** Makes one without an index. */
+Manifest(List<FileRange> ranges, List<Sample> weights, byte[] encoding, byte[] shardFunction, long states, long pendingWork, List<Sighting> sightings, long resumedStates, long networkBytes, long busyNanos, boolean handedOver) {
+this(ranges, weights, encoding, shardFunction, states, pendingWork, sightings, resumedStates, networkBytes, busyNanos, handedOver, SnapshotIndex.NONE); }
+
+
     /** Returns the checkpoint of a run that has done nothing. */
     static Manifest empty(byte[] encoding) {
         return new Manifest(List.of(), List.of(), encoding, new byte[0], 0, 0, List.of(), 0, 0, 0, true);
@@ -46,18 +51,10 @@ record Manifest(
         return Cbor.read(Zstd.decompress(bytes), Manifest.class);
     }
 
-    Manifest withFiles(List<FileRange> stored, List<Sample> storedWeights) {
-        return new Manifest(
-                stored,
-                storedWeights,
-                encoding,
-                shardFunction,
-                states,
-                pendingWork,
-                sightings,
-                resumedStates,
-                networkBytes,
-                busyNanos,
-                handedOver);
-    }
+    Manifest withFiles(List<FileRange> stored, List<Sample> storedWeights) { return with(stored, storedWeights, index); }
+
+Manifest withIndex(SnapshotIndex known) { return with(ranges, weights, known); }
+
+private Manifest with(List<FileRange> stored, List<Sample> storedWeights, SnapshotIndex known) {
+return new Manifest(stored, storedWeights, encoding, shardFunction, states, pendingWork, sightings, resumedStates, networkBytes, busyNanos, handedOver, known); }
 }

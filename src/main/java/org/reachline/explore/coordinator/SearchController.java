@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.message.CheckpointId;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -39,8 +40,6 @@ import org.slf4j.LoggerFactory;
 final class SearchController {
     private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** Keeps the order to load them far below the largest message. */
-    private static final int FILES_PER_ORDER = 4096;
 
     /** A group that is fuller than this when one node runs out would gain little by equal parts. */
     private static final double MOST_UNEVEN_FILL = 0.75;
@@ -113,20 +112,20 @@ final class SearchController {
                 parts.waves().send(parts.roster().ready(), new WaveOrder.Begin(), _ -> search());
             } else {
                 phase = Progress.Phase.RESTORING;
-                restore(from, from.files(), patience);
+                restore(from, patience);
             }
         });
     }
 
-    /** Takes the place of {@link #start} if the first map is built around some survivors. */
-void repair(Survivors survivors) {
+/** Takes the place of {@link #start} if the first map is built around some survivors. */
+void repair(RepairPlan plan) {
   phase = Progress.Phase.RESTORING;
-  new SearchRepair(session, parts.waves(), poller, survivors, withPast(balancer.current())).start(_ -> searchRestored());
+  new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> { spacing.recordRepaired(); balancer.adopt(last, 0, parts.ledger().busyNanos()); searchRestored(); });
 }
 
 private WaveOrder.Assign withPast(WaveOrder.Assign assignment) { return assignment.after(parts.ledger().past(parts.roster().start())); }
 
-private void searchRestored() { spacing.recordRestored(session.nanoTime()); balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos()); search(); }
+private void searchRestored() { spacing.recordRestored(session.nanoTime()); search(); }
 
 /** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
@@ -141,24 +140,13 @@ private void searchRestored() { spacing.recordRestored(session.nanoTime()); bala
                         }));
     }
 
-    private void restore(Manifest from, List<StoredFile> unread, ReaderPatience patience) {
-        List<SearchParty> owners = balancer.current().owners();
-        int end = Math.min(unread.size(), FILES_PER_ORDER);
-        List<WaveOrder.Reading> readings = FileDealer.deal(unread.subList(0, end), owners);
-        parts.waves()
-                .send(
-                        owners,
-                        new WaveOrder.Load(readings, patience),
-                        _ -> poller.settle(status -> {
-                            if (end < unread.size()) {
-                                restore(from, unread.subList(end, unread.size()), patience);
-                                return;
-                            }
-                            checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up"); searchRestored();
-                        }));
-    }
+private void restore(Manifest from, ReaderPatience patience) {
+FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
+checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
+parts.checkpoints().basis().ifPresent(saved -> parts.ledger().noteContained(saved.pointer().id()));
+balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos()); searchRestored(); }); }
 
-    private void search() {
+private void search() {
         phase = Progress.Phase.SEARCHING;
         poller.poll(WaveOrder.Phase.EXPAND, status -> {
             if (options.failFast()
@@ -354,8 +342,7 @@ private void searchRestored() { spacing.recordRestored(session.nanoTime()); bala
         parts.checkpoints().announce();
         boolean handingOver = parts.handle().suspending();
         long askedNanos = session.nanoTime();
-        poller.settle(_ -> {
-            // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
+        poller.settle(cut -> { // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
             long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
             savedAsWanted = saveWanted;
             List<SearchParty> owners = balancer.current().owners();
@@ -366,7 +353,9 @@ private void searchRestored() { spacing.recordRestored(session.nanoTime()); bala
                                     : balancer.current().map().function(),
                             handingOver);
             parts.ledger().expectWriters(owners.size());
-            parts.waves().send(owners, parts.checkpoints().begin(manifest, owners), _ -> {
+            WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current(), cut.pendingMarkings() == 0);
+parts.ledger().noteContained(new CheckpointId(session.attempt(), order.checkpoint()));
+parts.waves().send(owners, order, _ -> {
                 if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
                     searchWhileWriting(session.nanoTime() - heldNanos);
                 } else {

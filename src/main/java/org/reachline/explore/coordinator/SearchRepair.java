@@ -1,22 +1,24 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.ShardMap;
+import org.slf4j.LoggerFactory;
 import org.reachline.explore.message.WaveOrder;
-import java.util.function.LongConsumer;
+import org.slf4j.Logger;
 import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.SearchParty;
 import java.util.List;
+import java.util.function.Consumer;
+import org.reachline.explore.message.SearchPast;
 import java.util.concurrent.TimeUnit;
 import com.google.common.base.Ascii;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+
 /**
  * Takes the {@link Survivors} of a fault to a consistent cut from which the search can go on. Each step ends at such a cut. Used by the
  * coordinator's thread.
  *
  * <ol>
  *   <li>They deliver what was on its way between them.
- *   <li>The lost shards get owners, and are empty.
+ *   <li>The lost shards get owners, and what they held in the plan's checkpoint. If a file of that cannot be read, they are emptied again.
  *   <li>Every owner fires again the steps that lead into those shards.
  *   <li>The entries are added again.
  * </ol>
@@ -24,38 +26,62 @@ import org.slf4j.Logger;
 final class SearchRepair {
     private static final Logger LOG = LoggerFactory.getLogger(SearchRepair.class);
 
-    private final SearchSession session;
-    private final Waves waves;
-    private final Poller poller;
-    private final Survivors survivors;
-    private final WaveOrder.Assign assignment;
-    private final long startNanos;
+    /** The scheduler's log shows as much of a run's name. */
+    private static final int NAME_LENGTH = 8;
 
-    SearchRepair(SearchSession session, Waves waves, Poller poller, Survivors survivors, WaveOrder.Assign assignment) {
+    private final SearchSession session;
+    private final SearchController.Parts parts;
+    private final Poller poller;
+    private final RepairPlan plan;
+    private final Survivors survivors;
+    private final long startNanos;
+    private WaveOrder.Assign assignment;
+
+    SearchRepair(SearchSession session, SearchController.Parts parts, Poller poller, RepairPlan plan, WaveOrder.Assign assignment) {
         this.session = session;
-        this.waves = waves;
+        this.parts = parts;
         this.poller = poller;
-        this.survivors = survivors;
+        this.plan = plan;
         this.assignment = assignment;
+        survivors = plan.survivors();
         startNanos = session.nanoTime();
     }
 
-    /** {@code then} gets the nanoseconds that it has taken. */
-    void start(LongConsumer then) {
-        Runnable repair = () -> waves.send(assignment.owners(), new WaveOrder.Repair(assignment, survivors.lost().toLongArray()), _ -> refire(then));
+    /** {@code then} gets the assignment that holds at the end. */
+    void start(Consumer<WaveOrder.Assign> then) {
+        Runnable repair = () -> plan.checkpoint().ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire("nothing", false, then)));
         survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, repair), repair);
     }
 
-    private void refire(LongConsumer then) {
-        settleAfter(assignment.owners(), new WaveOrder.Refire(), () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> {
-            long nanos = session.nanoTime() - startNanos;
-            LOG.info("Task {} goes on with the tables of {} of its {} owners. Repairing {} of {} shards took {} ms", Ascii.truncate(session.run(), 8, ""),
-                    survivors.workers().size(), survivors.formerOwners(), survivors.lost().cardinality(), ShardMap.SHARDS, TimeUnit.NANOSECONDS.toMillis(nanos));
-            then.accept(nanos);
+    private void empty(Runnable then) {
+        SearchPast past = parts.ledger().past(parts.roster().start());
+        parts.waves().send(assignment.owners(), new WaveOrder.Repair(assignment.after(past), survivors.lost().toLongArray()), _ -> then.run());
+    }
+
+    private void restore(Checkpoints.Saved saved, Consumer<WaveOrder.Assign> then) {
+        // The states that met these goals will not be expanded again.
+        saved.manifest().sightings().forEach(parts.ledger()::add);
+        parts.ledger().noteContained(saved.pointer().id());
+        empty(() -> FileDealer.load(plan.files(), assignment.owners(), plan.patience(), parts.waves(), poller, _ -> {
+            if (parts.ledger().anyUnread()) {
+                parts.ledger().forgetContained();
+                assignment = new WaveOrder.Assign(assignment.epoch() + 1, assignment.owners(), assignment.map());
+                empty(() -> refire("nothing", false, then));
+            } else { refire("the last checkpoint", saved.manifest().index().searchEnded(), then); }
         }));
     }
 
+    private void refire(String source, boolean complete, Consumer<WaveOrder.Assign> then) {
+        settleAfter(assignment.owners(), new WaveOrder.Refire(complete), () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> end(source, then)));
+    }
+
+    private void end(String source, Consumer<WaveOrder.Assign> then) {
+        LOG.info("Task {} goes on with the tables of {} of its {} owners. It made {} of {} shards again from {} in {} ms", Ascii.truncate(session.run(), NAME_LENGTH, ""),
+                survivors.workers().size(), survivors.formerOwners(), survivors.lost().cardinality(), ShardMap.SHARDS, source, TimeUnit.NANOSECONDS.toMillis(session.nanoTime() - startNanos));
+        then.accept(assignment);
+    }
+
     private void settleAfter(List<SearchParty> workers, WaveOrder order, Runnable then) {
-        waves.send(workers, order, _ -> poller.settle(_ -> then.run()));
+        parts.waves().send(workers, order, _ -> poller.settle(_ -> then.run()));
     }
 }

@@ -1,5 +1,9 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.message.CheckpointId;
+import java.util.Queue;
+import com.google.common.collect.EvictingQueue;
 import org.reachline.explore.message.SearchPast;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -32,7 +36,9 @@ final class SearchTotals {
     private final List<List<Tally>> tallies = new ArrayList<>();
     private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
     private final List<PartName> parts = new ArrayList<>();
-    private Manifest base = Manifest.empty(new byte[0]);
+    private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
+private boolean anyUnread;
+private Manifest base = Manifest.empty(new byte[0]);
     private WaveReport latest = WaveReport.NONE;
     private TimeAccount time = TimeAccount.NONE;
     private long heldStates;
@@ -48,7 +54,7 @@ final class SearchTotals {
 
     /** Starts again from a checkpoint. What was sighted stays true. */
     void continueFrom(Manifest manifest) {
-        base = manifest;
+        base = manifest; contained.clear();
         tallies.clear();
         markingLists.clear();
         parts.clear();
@@ -69,7 +75,7 @@ final class SearchTotals {
         receivedBytes += status.receivedBytes();
         busyNanos += status.time().busyNanos();
         time = time.plus(status.time());
-        networkBytes += status.networkBytes();
+        networkBytes += status.networkBytes(); anyUnread |= !status.notesOf(Note.Unread.class).isEmpty();
         for (Note.Written written : status.notesOf(Note.Written.class)) {
             writers--;
             writingNanos += written.heldNanos();
@@ -209,7 +215,16 @@ final class SearchTotals {
     }
 
     /** Returns what the owners of an epoch that begins at this consistent cut should remember. */
-SearchPast past(SearchPast.Start start) { return new SearchPast(start, sightings(), busyNanos, networkBytes); }
+SearchPast past(SearchPast.Start start) { return new SearchPast(start, sightings(), busyNanos, networkBytes, List.copyOf(contained)); }
+
+/** The tables hold at least all states of this checkpoint. */
+void noteContained(CheckpointId checkpoint) { contained.add(checkpoint); }
+
+/** Shards have become empty, so the tables no longer contain any checkpoint. */
+void forgetContained() { contained.clear(); }
+
+/** Whether a file could not be read in a repair. */
+boolean anyUnread() { return anyUnread; }
 
 /** Returns the manifest of this consistent cut, still without its files. */
     Manifest cut(byte[] shardFunction, boolean handedOver) {

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.message.CheckpointId;
 import java.util.Map;
 import org.reachline.explore.shard.ShardMap;
 import java.util.BitSet;
@@ -92,24 +94,39 @@ final class Survivors {
         return lost;
     }
 
-    /**
-     * Leaves each survivor its shards. All owners get equal parts of the lost ones, since making those again is the work at hand. Each part
-     * is a run of neighbours, as {@link org.reachline.explore.shard.Stretches} need.
-     *
-     * @param owners the survivors, and perhaps other workers
-     * @param groupSize so many shards in a row stay together
-     */
-    ShardMap deal(List<SearchParty> owners, int groupSize) {
-        short[] dealt = new short[ShardMap.SHARDS];
-        for (int survivor = 0; survivor < tables.size(); survivor++) {
-            short owner = (short) owners.indexOf(workers.get(survivor));
-            shardsOf(tables.get(survivor)).stream().forEach(shard -> dealt[shard] = owner);
-        }
-        BitSet lost = lost();
-        int[] groups = lost.stream().map(shard -> shard / groupSize).distinct().toArray();
-        lost.stream().forEach(shard -> dealt[shard] = (short) (Arrays.binarySearch(groups, shard / groupSize) * owners.size() / groups.length));
-        return new ShardMap(asCheckpoint().shardFunction(), dealt);
+/** Whether each of their shards holds at least what it held in a checkpoint. */
+boolean contain(CheckpointId checkpoint) {
+  int epoch = tables.stream().mapToInt(KeptShards::epoch).max().orElseThrow();
+  return tables.stream().anyMatch(one -> one.epoch() == epoch && one.past().contained().contains(checkpoint));
+}
+
+/**
+ * Leaves each survivor its shards, and gives the takers equal shares of the lost ones. Each gets a run of neighbours, as
+ * {@link org.reachline.explore.shard.Stretches} need.
+ *
+ * @param owners the survivors and the takers
+ */
+ShardMap deal(List<SearchParty> owners, List<SearchParty> takers, Division division) {
+  short[] dealt = new short[ShardMap.SHARDS];
+  for (int survivor = 0; survivor < tables.size(); survivor++) {
+    short owner = (short) owners.indexOf(workers.get(survivor));
+    shardsOf(tables.get(survivor)).stream().forEach(shard -> dealt[shard] = owner);
+  }
+  BitSet lost = lost();
+  double total = lost.stream().mapToDouble(shard -> division.shares()[shard]).sum();
+  double given = 0;
+  for (int first = 0; first < dealt.length; first += division.groupSize()) {
+    int offset = first;
+    int[] group = lost.get(first, first + division.groupSize()).stream().map(bit -> offset + bit).toArray();
+    if (group.length > 0) {
+      double share = Arrays.stream(group).mapToDouble(shard -> division.shares()[shard]).sum();
+      short owner = (short) owners.indexOf(takers.get(Math.min(takers.size() - 1, (int) ((given + share / 2) / total * takers.size()))));
+      Arrays.stream(group).forEach(shard -> dealt[shard] = owner);
+      given += share;
     }
+  }
+  return new ShardMap(asCheckpoint().shardFunction(), dealt);
+}
 
     private BitSet shardsOf(KeptShards one) {
         return BitSet.valueOf(searched ? one.owned() : one.unmoved());

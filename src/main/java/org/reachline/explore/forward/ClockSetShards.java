@@ -220,7 +220,9 @@ private @Nullable SetRefiring refiring;
   lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
 }
 
-@Override public void refire() { refiring = lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost); }
+@Override public void restoreLost(byte[] batch) { collectIfDue(); router.onlyFor(lost, () -> router.absorb(batch)); }
+
+@Override public void refire(boolean complete) { refiring = complete || lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost); }
 
 @Override public boolean settle() {
   boolean any = refiring != null;
@@ -399,7 +401,7 @@ private @Nullable SetRefiring refiring;
     @Override
     public void listWhileCounting(long mostMarkings, int mostBytes) {
         long cost = store.size() * (graph.codec().hasRegions() ? LISTING_COST_IN_REGIONS : 1);
-        lister = cost > mostMarkings ? null : new MarkingLister(graph.codec(), mostBytes, memory);
+        lister = cost > mostMarkings || counting.hidesStatesAtRest() ? null : new MarkingLister(graph.codec(), mostBytes, memory);
     }
 
     @Override

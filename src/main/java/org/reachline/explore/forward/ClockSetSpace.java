@@ -227,6 +227,8 @@ public final class ClockSetSpace implements StateSpace {
         return true;
     }
 
+@Override public boolean restoresSingleShards() { return true; }
+
     @Override
     public int usefulThreads(long pendingWork) {
         return Integer.highestOneBit(Math.clamp(pendingWork / WORK_PER_THREAD, 1, ShardFunction.GROUPS));

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -39,6 +40,9 @@ final class CountingPlan {
     /** Fresh zones may have states that were known, so they are never counted early. */
     private boolean early;
 
+    /** The groups whose sums are from an interrupted count at the end. Their standstills have been sighted. */
+private final BitSet countedAtEnd = new BitSet();
+
     private long repeatedWords;
     private long followedWords;
 
@@ -57,7 +61,7 @@ final class CountingPlan {
      * takes them never goes through the group, so sums from after {@link #beginEnd} would hide its states at rest.
      */
     Map<Integer, Tally> sumsOf(int group) {
-        return isComplete(group) ? census.sumsOf(group) : Map.of();
+        return isComplete(group) && !countedAtEnd.get(group) ? census.sumsOf(group) : Map.of();
     }
 
     /** Takes another owner's {@link #sumsOf sums}. All the states that they cover are arriving here. */
@@ -84,12 +88,15 @@ final class CountingPlan {
 
     /** Markings are leaving a group. */
     void forget(int group) {
-        census.forget(group);
-        skipped[group] = false;
+        census.forget(group); countedAtEnd.clear(group); skipped[group] = false;
     }
 
-    /** The count at the end is given up. Each group that it has gone through, or begun on, must be gone through again. */
-void abandonEnd() { for (int group = 0; group < skipped.length; group++) { if (!skipped[group]) { census.forget(group); } } }
+/** The count at the end is interrupted. The groups that it has finished stay counted for as long as they stay here, and gain no states. */
+void abandonEnd() { for (int group = 0; group < skipped.length; group++) {
+if (!skipped[group] && isComplete(group)) { countedAtEnd.set(group); } else if (!skipped[group]) { census.forget(group); } } }
+
+/** Whether the count at the end will pass over a group that may have states at rest. */
+boolean hidesStatesAtRest() { return !countedAtEnd.isEmpty(); }
 
 /** Leaves all that is not yet counted to the end. */
     void giveUp() {

@@ -142,8 +142,9 @@ void onlyFor(BitSet shards, Runnable routing) { wanted = shards; routing.run(); 
 
     /** A piece's sums hold only while all its shards stay together. */
     private void absorb(TablePiece piece) {
-        int owner = owners.soleOwner(piece.group(), piece.shards());
-        if (owner == OwnedShards.SEVERAL || (owner == owners.self && slices != null)) {
+        int taken = piece.shards() & wantedOf(piece.group());
+if (taken == 0) { return; }
+int owner = owners.soleOwner(piece.group(), piece.shards()); if (taken != piece.shards() || owner == OwnedShards.SEVERAL || (owner == owners.self && slices != null)) {
             routeAll(piece.markings());
         } else if (owner != owners.self) {
             foreignPieces.add(piece);
@@ -158,7 +159,14 @@ void onlyFor(BitSet shards, Runnable routing) { wanted = shards; routing.run(); 
         }
     }
 
-    private void routeAll(byte[] batch) {
+    /** Returns the shards of a group whose states it takes, as bits. */
+private int wantedOf(int group) {
+  if (wanted == null) { return -1; }
+  long[] bits = wanted.get(group * ShardFunction.SHARDS_PER_GROUP, (group + 1) * ShardFunction.SHARDS_PER_GROUP).toLongArray();
+  return bits.length == 0 ? 0 : (int) bits[0];
+}
+
+private void routeAll(byte[] batch) {
         BatchReader reader = readers.open(batch);
         offers.markings = arrived.markings;
         while (reader.hasMore()) {

@@ -148,7 +148,9 @@ private WordExpander.@Nullable Refiring refiring;
 
 @Override public void beginRepair(BitSet lostShards) { lost = lostShards; }
 
-@Override public void refire() { refiring = expander.new Refiring(lost); }
+@Override public void restoreLost(byte[] batch) { post.absorbOnly(lost, batch); }
+
+@Override public void refire(boolean complete) { refiring = expander.new Refiring(complete ? new BitSet() : lost); }
 
 @Override public boolean settle() {
   long work = 0;

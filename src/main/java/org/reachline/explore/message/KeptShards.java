@@ -4,7 +4,8 @@ package org.reachline.explore.message;
  * What a worker still holds from an earlier attempt.
  *
  * @param worker its number in the present attempt
- * @param past as of the beginning of its last epoch, without the sightings. Those come as notes of their own.
+ * @param past as of the beginning of its last epoch, without the sightings. Those come as notes of their own. Its checkpoints include those
+ *     that were begun in that epoch.
  * @param index its index among the owners of that epoch
  * @param searched whether it was told to expand in that epoch, which proves that all owners had their shards
  * @param owned the shards that it owned in that epoch, as {@link java.util.BitSet#toLongArray()} gives them

@@ -52,7 +52,10 @@ record Survived(KeptShards shards) implements Note {}
     /** Each holder of a file has no intact copy, or is one of the {@code silent} nodes. */
     record Lost(String file, List<Peer> silent) implements Note {}
 
-    /** A part of the kept graph could not be read. */
+    /** A file could not be read in a repair, which can do without its checkpoint. */
+record Unread() implements Note {}
+
+/** A part of the kept graph could not be read. */
     record PartLost() implements Note {}
 
     /** All the markings that a worker owns. */

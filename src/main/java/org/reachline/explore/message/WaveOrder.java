@@ -44,8 +44,12 @@ record Flush(List<SearchParty> survivors, int[] indexes, int[] mostMissing) impl
  */
 record Repair(Assign assignment, long[] lost) implements WaveOrder {}
 
-/** After that, makes each owner fire the steps into those shards again. */
-record Refire() implements WaveOrder {}
+/**
+ * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
+ *
+ * @param complete whether those shards are known to lack no state, so that only the counts may need repair
+ */
+record Refire(boolean complete) implements WaveOrder {}
 
     /** Makes the first owner add the task's entry states. */
     record Begin() implements WaveOrder {}

@@ -4,7 +4,7 @@ import java.util.BitSet;
 /**
  * Makes lost shards again from the states that their neighbours still hold. Used by the owner's thread.
  *
- * <p>The lost shards are dealt out empty. Every owner then fires the steps of its expanded states again, and sends on just the successors
+ * <p>The lost shards are dealt out empty, or as they were in a checkpoint. Every owner then fires the steps of its expanded states again, and sends on just the successors
  * that lie in lost shards. Afterwards each successor of an expanded state is again held by its owner, and the search can go on. See
  * {@code journal/mending-a-search.md}.
  */
@@ -24,8 +24,15 @@ public interface ShardRepair {
     void beginRepair(BitSet lost);
 
     /**
-     * Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
+ * Takes from a batch of a checkpoint just the states of the lost shards, before any owner refires. All other shards must hold at least what
+ * they held in that checkpoint. See {@link StateSpace#restoresSingleShards}.
+ */
+default void restoreLost(byte[] batch) { throw new UnsupportedOperationException("these shards are restored only all together"); }
+
+/** Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
      * When they have settled after that too, each owner's counts are those of the states that it holds.
-     */
-    void refire();
+ *
+ * @param complete whether the lost shards have all their states back, so that no successor need be sent
+ */
+void refire(boolean complete);
 }

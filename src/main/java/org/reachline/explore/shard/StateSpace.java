@@ -96,7 +96,10 @@ public interface StateSpace {
         return Tuning.PLAIN;
     }
 
-    /** Whether its shards can {@link ShardCounter#turnBackward}. */
+    /** Whether its shards can {@link ShardRepair#restoreLost}. */
+default boolean restoresSingleShards() { return false; }
+
+/** Whether its shards can {@link ShardCounter#turnBackward}. */
     default boolean searchesBackward() {
         return false;
     }

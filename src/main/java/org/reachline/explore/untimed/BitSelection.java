@@ -48,15 +48,14 @@ final class BitSelection {
 
     /** Shards are so many, and so even, that a sample would show only its own noise as their shares. */
     Division divide(int owners, byte[] currentFunction) {
-        double[] shares = new double[ShardMap.SHARDS];
-        Arrays.fill(shares, 1.0 / ShardMap.SHARDS);
+        
         int classes = SPARE_CLASSES + CLASSES_PER_OWNER * owners;
         int current = LowBitsHash.bitsOf(shape, currentFunction);
         int fewest = fewestBitsFor(classes);
         boolean keep = currentFunction.length == 0
                 ? fewest == current
                 : fewest <= current || agreement(current) * classes <= TOLERANCE;
-        return new Division(keep ? currentFunction : LowBitsHash.function(fewest), shares);
+        return Division.even(keep ? currentFunction : LowBitsHash.function(fewest));
     }
 
     private int fewestBitsFor(int classes) {

@@ -186,7 +186,7 @@ private @Nullable PackedRepair repair;
   repair = new PackedRepair(new RepairedTables(), lost, graph, routes.map(), visited, pending, expansion, memory);
 }
 
-@Override public void refire() {}
+@Override public void refire(boolean complete) {}
 
 @Override public boolean settle() {
   int work = 0;

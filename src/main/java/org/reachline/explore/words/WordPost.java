@@ -58,7 +58,7 @@ public final class WordPost {
     private int self = -1;
     private @Nullable SliceTree slices;
 
-/** While steps are fired again, the only shards to which letters go. */
+/** If there is such a set, the only shards to which letters go. */
 private @Nullable BitSet wanted;
 
     /** The next marking that may have to be handed over, or 0. */
@@ -163,7 +163,10 @@ int owner = ownerOf(moves.cells, at, shard);
         }
     }
 
-    public boolean hasOutgoing() {
+    /** Takes only the letters for some shards. A batch of sums is dropped, since whoever has the letters counts them anew. */
+public void absorbOnly(BitSet shards, byte[] batch) { if (LetterReader.hasLetters(batch)) { wanted = shards; sort(batch, batch.length); wanted = null; } }
+
+public boolean hasOutgoing() {
         return outgoingBytes > 0 || leaving != 0 || (self < 0 && !census.isEmpty());
     }
 

@@ -14,17 +14,19 @@ import org.reachline.explore.shard.Shards;
 final class CheckpointReader implements StateReader {
     private static final int MOST_AHEAD = 4;
 
-    private final Shards shards;
+    private final Consumer<byte[]> shards;
     private final FileFinder finder;
     private final Consumer<Note> notes;
+private final boolean needed;
     private final Deque<StoredFile> unread;
     private final Deque<Map.Entry<StoredFile, byte[]>> read = new ArrayDeque<>();
 
-    /** A file that is lost stays in this count, so the worker never seems to have finished. */
+    /** A needed file that is lost stays in this count, so the worker never seems to have finished. */
     private int ahead;
 
-    CheckpointReader(Shards shards, FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
-        this.shards = shards;
+    /** Files that are not {@code needed} are given up as soon as one is lost. */
+CheckpointReader(Consumer<byte[]> shards, boolean needed, FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
+        this.shards = shards; this.needed = needed;
         this.finder = finder;
         this.notes = notes;
         unread = new ArrayDeque<>(wanted);
@@ -50,13 +52,13 @@ final class CheckpointReader implements StateReader {
                 .ifPresentOrElse(
                         batch -> {
                             ahead--;
-                            shards.absorb(batch);
+                            shards.accept(batch);
                         },
                         () -> lose(arrived.getKey()));
         return true;
     }
 
     private void lose(StoredFile file) {
-        notes.accept(new Note.Lost(file.name(), finder.givenUp()));
+        if (needed) { notes.accept(new Note.Lost(file.name(), finder.givenUp())); } else { notes.accept(new Note.Unread()); unread.clear(); ahead--; }
     }
 }

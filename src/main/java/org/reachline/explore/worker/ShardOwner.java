@@ -138,7 +138,7 @@ if (exchange == null) {
                     forward().addEntries();
                 }
             }
-            case WaveOrder.Refire _ -> requireNonNull(surviving).shards.refire();
+            case WaveOrder.Refire(boolean complete) -> requireNonNull(surviving).shards.refire(complete);
 case WaveOrder.Load load -> load(load, exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
@@ -441,8 +441,7 @@ SurvivingTables park() { scout.close(); log.deleteUnsecured(); return requireNon
     }
 
     private void load(WaveOrder.Load order, List<SearchParty> owners) {
-        reader = new CheckpointReader(
-                forward(),
+        reader = new CheckpointReader(repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb, !repairing,
                 new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
                 order.readings().stream()
                         .filter(reading -> reading.worker() == seat.number())
@@ -459,7 +458,9 @@ SurvivingTables park() { scout.close(); log.deleteUnsecured(); return requireNon
             }
             forward().takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             forward().weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
-            String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
+            CheckpointId id = new CheckpointId(session.attempt(), checkpoint);
+if (surviving != null) { surviving.noteSaved(id); }
+String prefix = id.snapshotPrefix(seat.number());
             boolean copied = !session.isAlone(owners);
             writer = new CheckpointWriter(
                     checkpoint,

@@ -1,5 +1,9 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.message.CheckpointId;
+import java.util.Queue;
+import com.google.common.collect.EvictingQueue;
 import org.reachline.explore.shard.ShardMap;
 import java.util.stream.Stream;
 import org.reachline.explore.message.Batch;
@@ -26,7 +30,8 @@ final class SurvivingTables implements AutoCloseable {
     final byte[] encoding;
 
     private final SightingLog sightings = new SightingLog();
-    private WaveOrder.@Nullable Assign assignment;
+    private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
+private WaveOrder.@Nullable Assign assignment;
     private BatchLinks links = new BatchLinks(0, Batch.NO_OWNER, 0);
 
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
@@ -57,8 +62,7 @@ final class SurvivingTables implements AutoCloseable {
         next.past().sightings().forEach(sightings::add);
         assignment = next;
         links = nextLinks;
-        searched = false;
-        busyNanos = 0;
+        searched = false; busyNanos = 0; contained.clear(); contained.addAll(next.past().contained());
     }
 
     /** Notes that all owners have all their shards of this epoch. */
@@ -69,7 +73,9 @@ final class SurvivingTables implements AutoCloseable {
         }
     }
 
-    /** Takes note of what is being reported, since the report may be lost. */
+    void noteSaved(CheckpointId checkpoint) { contained.add(checkpoint); }
+
+/** Takes note of what is being reported, since the report may be lost. */
     void record(WaveReport status) {
         status.notesOf(Note.Sighted.class).forEach(note -> sightings.add(note.sighting()));
         busyNanos += status.time().busyNanos();
@@ -81,7 +87,7 @@ final class SurvivingTables implements AutoCloseable {
         shards.takeSightings().forEach(sightings::add);
         WaveOrder.Assign last = requireNonNull(assignment);
         SearchPast past = last.past();
-        KeptShards kept = new KeptShards(worker, new SearchPast(past.start(), List.of(), past.busyNanos(), past.networkBytes()), encoding, last.map().function(), last.epoch(), links.self, searched,
+        KeptShards kept = new KeptShards(worker, new SearchPast(past.start(), List.of(), past.busyNanos(), past.networkBytes(), List.copyOf(contained)), encoding, last.map().function(), last.epoch(), links.self, searched,
                 owned().toLongArray(), whole.toLongArray(), links.counts(), Arrays.stream(shards.states()).sum(), shards.pendingWork(), busyNanos);
         return Stream.<Note>concat(Stream.of(new Note.Survived(kept)), sightings.list().stream().map(Note.Sighted::new)).toList();
     }

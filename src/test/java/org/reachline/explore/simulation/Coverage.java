@@ -74,7 +74,7 @@ final class Coverage {
         SOUGHT_TIME_LOCKS,
         WALKED_A_PATH,
         FOLLOWED_IDLE_SWITCHES_AT_ONCE,
-        STAYED_IN_A_CONE_ON_SEVERAL_NODES, REPAIRED, RESENT_BATCHES }
+        STAYED_IN_A_CONE_ON_SEVERAL_NODES, REPAIRED, REPAIRED_FROM_A_CHECKPOINT, REPAIRED_WITHOUT_AN_UNREAD_FILE, REPAIRED_AFTER_THE_SEARCH, RESENT_BATCHES }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
 
@@ -145,8 +145,9 @@ int spilledFiles;
 
     private void seeRepair(long attempt, WaveOrder order) {
 if (order instanceof WaveOrder.Flush flush) { note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0)); }
-else if (order instanceof WaveOrder.Repair repair) { lostShards.put(attempt, BitSet.valueOf(repair.lost()).cardinality()); note(Feature.REPAIRED, repair.lost().length > 0); }
-else if (order instanceof WaveOrder.Refire) { refired.add(attempt); } }
+else if (order instanceof WaveOrder.Repair repair) { lostShards.put(attempt, BitSet.valueOf(repair.lost()).cardinality()); note(Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE, repair.assignment().epoch() > 1); note(Feature.REPAIRED, repair.lost().length > 0); }
+else if (order instanceof WaveOrder.Load load) { note(Feature.REPAIRED_FROM_A_CHECKPOINT, lostShards.containsKey(attempt) && !refired.contains(attempt) && !load.readings().isEmpty()); }
+else if (order instanceof WaveOrder.Refire(boolean complete)) { refired.add(attempt); note(Feature.REPAIRED_AFTER_THE_SEARCH, complete); } }
 
 private void seeWords(long attempt, WaveOrder order) {
         if (order instanceof WaveOrder.Join join && isTimed()) {

@@ -1,5 +1,7 @@
 package org.reachline.explore.simulation;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.stream.LongStream;
 import org.reachline.platform.transport.Peer;
 import java.util.function.BooleanSupplier;
@@ -195,8 +197,47 @@ class RepairTest {
         });
     }
 
-    @Test
-    void onlyTheShardsOfTheLostNodeAreMadeAgain() {
+    /** With odd seeds the checkpoint's files turn out to be gone. A second loss follows while the first is repaired, or soon after. */
+@ParameterizedTest
+@EnumSource(names = {"SETS", "FREE_SETS", "WORDS"})
+void lostShardsComeFromTheLastCheckpointIfThatCanBeRead(Kind kind) {
+  Set<Coverage.Feature> reached = new HashSet<>();
+  assertMostResume(seed -> {
+    Search search = new Search(kind, seed, Duration.ofSeconds(1));
+    search.runToPart(0.5);
+    int commits = search.world.catalog.commits();
+    if (search.runUntil(() -> search.world.catalog.commits() > commits) && search.runFor(1_000)) {
+      search.lose();
+      for (Peer peer : seed % 2 == 1 ? search.group.subList(0, 2) : List.<Peer>of()) {
+        SimulatedDisk disk = search.world.node(peer).disk;
+        disk.names().stream().filter(name -> name.startsWith("states")).toList().forEach(disk::delete);
+      }
+      search.goOn();
+      if (search.runUntil(() -> search.world.coverage.lostShards.containsKey(2L)) && search.runFor(3_000)) { search.lose(); search.goOn(); }
+    }
+    boolean resumed = search.finish();
+    reached.addAll(search.world.coverage.reached);
+    return resumed;
+  });
+  assertThat(reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
+}
+
+/** After a fault, a search saves once more before it counts. */
+@ParameterizedTest
+@EnumSource(names = {"SETS", "WORDS"})
+void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {
+  assertMostResume(seed -> {
+    Search search = new Search(kind, seed);
+    search.attempt.expectFaults();
+    for (int fault = 0; fault < 3 && search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.COUNTING) && search.runFor(300); fault++) {
+      search.lose();
+      search.goOn();
+    }
+    return search.finish();
+  });
+}
+
+@Test void onlyTheShardsOfTheLostNodeAreMadeAgain() {
         Search search = new Search(Kind.SETS, 13);
         search.runToPart(0.5);
         search.lose();

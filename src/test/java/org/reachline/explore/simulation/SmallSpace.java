@@ -187,6 +187,8 @@ record SmallSpace(
         return real.searchesBackward();
     }
 
+@Override public boolean restoresSingleShards() { return real.restoresSingleShards(); }
+
     /** Most owners swap at every turn, and put all their letters into files. */
     @Override
     public BackwardShards turnBackward(byte[] encoding, StoredSlices stored, MemoryPool memory) {

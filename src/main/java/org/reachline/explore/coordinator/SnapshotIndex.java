@@ -1,0 +1,33 @@
+package org.reachline.explore.coordinator;
+
+import java.util.TreeMap;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+import java.util.List;
+import java.util.Map;
+import java.util.BitSet;
+import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.CheckpointId;
+/**
+ * Tells which files of a checkpoint a repair must read.
+ *
+ * @param shardsByPrefix the shards of each owner, as {@link BitSet#toLongArray()} gives them, by the prefix of its snapshot's files
+ * @param searchEnded whether no state was pending
+ */
+record SnapshotIndex(Map<String, long[]> shardsByPrefix, boolean searchEnded) {
+    static final SnapshotIndex NONE = new SnapshotIndex(Map.of(), false);
+
+    static SnapshotIndex of(CheckpointId checkpoint, WaveOrder.Assign assignment, boolean searchEnded) {
+        Map<String, long[]> shards = new TreeMap<>();
+        List<SearchParty> owners = assignment.owners();
+        for (int owner = 0; owner < owners.size(); owner++) {
+            shards.put(checkpoint.snapshotPrefix(owners.get(owner).number()), assignment.map().shardsOf(owner).toLongArray());
+        }
+        return new SnapshotIndex(shards, searchEnded);
+    }
+
+    boolean mayHold(FileRange files, BitSet shards) {
+        long[] held = shardsByPrefix.get(files.prefix());
+        return held == null || BitSet.valueOf(held).intersects(shards);
+    }
+}

@@ -24,7 +24,7 @@ final class CrashAttribution {
     static final int MOST_ENDED_NODES = 30;
 
     private static final int LOSSES_TO_SUSPECT = 2;
-    private static final int MOST_SHARED_LOSSES = 3;
+    private static final int UNBLAMED_SHARED_LOSSES = 4;
 private static final int LOSSES_TO_PAUSE = 3;
     private static final int LOSSES_TO_TRY_OTHERS = 3;
 
@@ -72,7 +72,7 @@ private static final int LOSSES_TO_PAUSE = 3;
     private long lostAtMillis;
     private long oldestLostMillis;
     
-/** The losses that it has shared with other jobs since the last that counted. */
+/** The losses that it has shared with other jobs, or that have hit its group, since it last got further or was excused. */
 private int sharedLosses;
 
 private boolean lostAlone;
@@ -95,7 +95,7 @@ private boolean lostAlone;
             if (!stoppedNodes.add(loss.node())) {
                 shun(loss);
             }
-        } else if (loss.failed() || ((losses.isEmpty() || !oneEvent(losses.getLast(), loss)) && countsAgainstIt(loss))) {
+        } else if (loss.failed() || ((losses.isEmpty() || !oneEvent(losses.getLast(), loss)) && countsAgainstIt(loss, alone))) {
             losses.add(loss);
             trail.add(loss, ageMillis);
             setbacksByOrigin.put(loss.origin(), loss);
@@ -108,15 +108,11 @@ private boolean lostAlone;
         }
     }
 
-    /**
- * A silent loss that has hit other jobs too says little about this work, so only every few of those count. Work that does end its nodes is
- * still found out in a cluster where it never runs alone.
+/**
+ * A silent loss that has hit other jobs too says little about this work. Nor does one in a group, which the faults of all its nodes hit. So
+ * the first few of those are passed over. Work that does end its nodes is still found out in a cluster where it never runs alone.
  */
-private boolean countsAgainstIt(NodeLoss loss) {
-  boolean counts = ++sharedLosses >= Math.min(loss.jobs(), MOST_SHARED_LOSSES);
-  sharedLosses = counts ? 0 : sharedLosses;
-  return counts;
-}
+private boolean countsAgainstIt(NodeLoss loss, boolean alone) { return (alone && loss.jobs() <= 1) || ++sharedLosses > UNBLAMED_SHARED_LOSSES; }
 
 /** Whether this work has most likely caused a loss that it was blamed for. */
     boolean explains(NodeLoss loss) {

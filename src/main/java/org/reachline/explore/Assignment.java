@@ -22,11 +22,18 @@ public record Assignment(
         CheckOptions options,
         List<Member> members,
         List<Peer> spares,
-        BooleanSupplier maySpill, PastFaults faults) {
-public Assignment(String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares, BooleanSupplier maySpill) {
-this(run, attempt, task, options, members, spares, maySpill, PastFaults.NONE); }
-
-
+        BooleanSupplier maySpill,
+        PastFaults faults) {
+    public Assignment(
+            String run,
+            long attempt,
+            byte[] task,
+            CheckOptions options,
+            List<Member> members,
+            List<Peer> spares,
+            BooleanSupplier maySpill) {
+        this(run, attempt, task, options, members, spares, maySpill, PastFaults.NONE);
+    }
 
     /** A node, and how many of its threads explore. */
     public record Member(Peer peer, int threads) {}

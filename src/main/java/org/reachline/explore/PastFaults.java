@@ -1,6 +1,7 @@
 package org.reachline.explore;
 
 import java.util.Map;
+
 /**
  * What the scheduler knows of the faults before an attempt.
  *

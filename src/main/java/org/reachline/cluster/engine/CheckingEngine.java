@@ -101,7 +101,10 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         explorer.abort(run, attempt);
     }
 
-@Override public void interrupt(String run, long attempt) { explorer.interrupt(run, attempt); }
+    @Override
+    public void interrupt(String run, long attempt) {
+        explorer.interrupt(run, attempt);
+    }
 
     @Override
     public Set<String> storedRuns() {

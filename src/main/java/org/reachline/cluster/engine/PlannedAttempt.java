@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.explore.PastFaults;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +21,7 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.PastFaults;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
@@ -64,7 +64,14 @@ public final class PlannedAttempt implements Engine.Coordinator {
         byte[] task = spec.task().unpack();
         run = planner.start(task, spec.options(), attempt.role(), attempt.members(), members -> {
             exploration.complete(explorer.apply(new Assignment(
-                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill, new PastFaults(attempt.afterFailure() && !local, attempt.absentMillis()))));
+                    spec.run(),
+                    attempt.number(),
+                    task,
+                    spec.options(),
+                    members,
+                    attempt.spares(),
+                    () -> maySpill,
+                    new PastFaults(attempt.afterFailure() && !local, attempt.absentMillis()))));
             return exploration.join();
         });
         if (attempt.afterFailure() && !local) {

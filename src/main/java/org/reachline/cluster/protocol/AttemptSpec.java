@@ -1,7 +1,7 @@
 package org.reachline.cluster.protocol;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.reachline.check.RunRole;
 import org.reachline.explore.Assignment;
 import org.reachline.platform.transport.Peer;
@@ -25,10 +25,19 @@ public record AttemptSpec(
         List<Peer> spares,
         RunRole role,
         boolean afterFailure,
-        boolean maySpill, Map<String, Long> absentMillis) {
-public AttemptSpec(String job, TaskSpec task, long number, List<Assignment.Member> members, List<Peer> spares, RunRole role, boolean afterFailure, boolean maySpill) {
-this(job, task, number, members, spares, role, afterFailure, maySpill, Map.of()); }
-
+        boolean maySpill,
+        Map<String, Long> absentMillis) {
+    public AttemptSpec(
+            String job,
+            TaskSpec task,
+            long number,
+            List<Assignment.Member> members,
+            List<Peer> spares,
+            RunRole role,
+            boolean afterFailure,
+            boolean maySpill) {
+        this(job, task, number, members, spares, role, afterFailure, maySpill, Map.of());
+    }
 
     /** Returns the name under which a task's run in some lane is dropped. A search goes by that of its task, as its files do. */
     public static String runName(TaskSpec task, int lane) {

@@ -93,8 +93,8 @@ public sealed interface LeaderOrder extends SessionMessage {
     record DropAttempt(String run, long attempt) implements OnWork {}
 
     /** Does the same after a fault, but keeps the attempt's tables for a short while, so that the next can go on with them. */
-record InterruptAttempt(String run, long attempt) implements OnWork {}
+    record InterruptAttempt(String run, long attempt) implements OnWork {}
 
-/** Delete the files of these runs. */
+    /** Delete the files of these runs. */
     record Discard(List<String> runs) implements OnWork {}
 }

@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.function.BiFunction;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.policy.Entitlement;
@@ -84,7 +84,7 @@ final class Attempts {
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
         run.freeTablesOutside(seats);
-Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
+        Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
@@ -95,17 +95,18 @@ Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         // A local check's first attempt may find what a killed process has left.
         boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();
         List<byte[]> saved = run.composes() ? List.of() : checkpoints.entries(run.task.name());
-AttemptSpec spec = new AttemptSpec(
+        AttemptSpec spec = new AttemptSpec(
                 run.task.payer().id(),
                 run.task.spec,
                 attempt.number,
                 AttemptSeat.members(seats),
                 spares,
                 run.role(),
-                afterFailure, attempt.maySpill, saved.isEmpty() ? Map.of() : fleet.absentMillis(environment.nowMillis()));
+                afterFailure,
+                attempt.maySpill,
+                saved.isEmpty() ? Map.of() : fleet.absentMillis(environment.nowMillis()));
         shortages.reviewSpilling();
-        attempt.coordinator()
-                .send(new LeaderOrder.Start(spec, saved));
+        attempt.coordinator().send(new LeaderOrder.Start(spec, saved));
         run.task.tellVerdicts(attempt);
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
@@ -139,7 +140,7 @@ AttemptSpec spec = new AttemptSpec(
             }
             attempt.reviewCheckpointTime();
             attempt.run.noteStates(attempt.progress.states());
-attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
+            attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
@@ -279,14 +280,18 @@ attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
 
     /** Ends an attempt at once, on all its members. Its run waits for another, which starts from the last checkpoint. */
     void stop(Attempt attempt, String how) {
-        release(attempt, attempt.seats(), LeaderOrder.DropAttempt::new, how); }
+        release(attempt, attempt.seats(), LeaderOrder.DropAttempt::new, how);
+    }
 
-/** Does the same, but a search's members keep their tables. If the next attempt soon follows on them, it makes only the other shards again. */
-void stopKeepingTables(Attempt attempt) {
-  if (attempt.run.composes() || fleet.local) { stop(attempt, "stopped"); return; }
-  attempt.run.keepTables(attempt.progress.states());
-  release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, "stopped");
-}
+    /** Does the same, but a search's members keep their tables. If the next attempt soon follows on them, it makes only the other shards again. */
+    void stopKeepingTables(Attempt attempt) {
+        if (attempt.run.composes() || fleet.local) {
+            stop(attempt, "stopped");
+            return;
+        }
+        attempt.run.keepTables(attempt.progress.states());
+        release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, "stopped");
+    }
 
     /** Ends an attempt, at a checkpoint if it can take one. It gets no idle cores for half as long as it has run. */
     void yieldCores(Attempt attempt) {
@@ -397,8 +402,13 @@ void stopKeepingTables(Attempt attempt) {
         if (attempt.run.retries.fail(
                 kind, attempt.cores(), fleet.local ? 0 : fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended() && !attempt.guest) {
-                attempt.run.history.interrupt(); }
-if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INTERRUPTED) { stopKeepingTables(attempt); } else { stop(attempt, "stopped"); }
+                attempt.run.history.interrupt();
+            }
+            if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INTERRUPTED) {
+                stopKeepingTables(attempt);
+            } else {
+                stop(attempt, "stopped");
+            }
         } else {
             finish(attempt, ending);
         }
@@ -426,7 +436,8 @@ if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INT
         return attempt;
     }
 
-    private void release(Attempt attempt, List<AttemptSeat> told, BiFunction<String, Long, LeaderOrder> order, String how) {
+    private void release(
+            Attempt attempt, List<AttemptSeat> told, BiFunction<String, Long, LeaderOrder> order, String how) {
         log.ended(attempt, how, environment.nowMillis());
         told.forEach(seat -> seat.host().send(order.apply(attempt.runName(), attempt.number)));
         attempt.run.formerHosts = attempt.hosts();

@@ -25,7 +25,7 @@ final class CrashAttribution {
 
     private static final int LOSSES_TO_SUSPECT = 2;
     private static final int UNBLAMED_SHARED_LOSSES = 4;
-private static final int LOSSES_TO_PAUSE = 3;
+    private static final int LOSSES_TO_PAUSE = 3;
     private static final int LOSSES_TO_TRY_OTHERS = 3;
 
     /** So many origins are not all bad. */
@@ -71,11 +71,11 @@ private static final int LOSSES_TO_PAUSE = 3;
     private long shunsAnyUntilMillis = Long.MIN_VALUE;
     private long lostAtMillis;
     private long oldestLostMillis;
-    
-/** The losses that it has shared with other jobs, or that have hit its group, since it last got further or was excused. */
-private int sharedLosses;
 
-private boolean lostAlone;
+    /** The losses that it has shared with other jobs, or that have hit its group, since it last got further or was excused. */
+    private int sharedLosses;
+
+    private boolean lostAlone;
     private boolean anyTriedInVain;
 
     /** A try on a member that the catalog cannot spare even when all are up. */
@@ -95,7 +95,8 @@ private boolean lostAlone;
             if (!stoppedNodes.add(loss.node())) {
                 shun(loss);
             }
-        } else if (loss.failed() || ((losses.isEmpty() || !oneEvent(losses.getLast(), loss)) && countsAgainstIt(loss, alone))) {
+        } else if (loss.failed()
+                || ((losses.isEmpty() || !oneEvent(losses.getLast(), loss)) && countsAgainstIt(loss, alone))) {
             losses.add(loss);
             trail.add(loss, ageMillis);
             setbacksByOrigin.put(loss.origin(), loss);
@@ -108,13 +109,15 @@ private boolean lostAlone;
         }
     }
 
-/**
- * A silent loss that has hit other jobs too says little about this work. Nor does one in a group, which the faults of all its nodes hit. So
- * the first few of those are passed over. Work that does end its nodes is still found out in a cluster where it never runs alone.
- */
-private boolean countsAgainstIt(NodeLoss loss, boolean alone) { return (alone && loss.jobs() <= 1) || ++sharedLosses > UNBLAMED_SHARED_LOSSES; }
+    /**
+     * A silent loss that has hit other jobs too says little about this work. Nor does one in a group, which the faults of all its nodes hit. So
+     * the first few of those are passed over. Work that does end its nodes is still found out in a cluster where it never runs alone.
+     */
+    private boolean countsAgainstIt(NodeLoss loss, boolean alone) {
+        return (alone && loss.jobs() <= 1) || ++sharedLosses > UNBLAMED_SHARED_LOSSES;
+    }
 
-/** Whether this work has most likely caused a loss that it was blamed for. */
+    /** Whether this work has most likely caused a loss that it was blamed for. */
     boolean explains(NodeLoss loss) {
         return trail.explains(loss);
     }
@@ -128,7 +131,8 @@ private boolean countsAgainstIt(NodeLoss loss, boolean alone) { return (alone &&
     }
 
     /** A node was lost that ran nothing under suspicion, so nodes crash for other reasons. */
-    void excuse(NodeLoss other) { sharedLosses = 0;
+    void excuse(NodeLoss other) {
+        sharedLosses = 0;
         List<NodeLoss> excusable =
                 losses.stream().filter(loss -> other.failed() || !loss.failed()).toList();
         List<NodeLoss> alike = excusable.stream()
@@ -142,7 +146,8 @@ private boolean countsAgainstIt(NodeLoss loss, boolean alone) { return (alone &&
         }
     }
 
-    void progressed() { sharedLosses = 0;
+    void progressed() {
+        sharedLosses = 0;
         losses.clear();
         setbacksByOrigin.clear();
         anyTriedInVain = false;

@@ -166,7 +166,8 @@ final class Evacuation {
         if (hasStatesToSave) {
             attempts.suspend(attempt);
         } else {
-            attempt.run.retries.escaped(); attempts.stopKeepingTables(attempt);
+            attempt.run.retries.escaped();
+            attempts.stopKeepingTables(attempt);
         }
     }
 }

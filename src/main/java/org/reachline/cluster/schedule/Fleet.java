@@ -1,14 +1,14 @@
 package org.reachline.cluster.schedule;
 
-import java.util.LinkedHashMap;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +38,7 @@ final class Fleet {
     private static final int DEDICATED_MEMBERS_NODES = 200;
 
     private static final int SPARES = 3;
-private static final int REMEMBERED_LOSSES = 1_000;
+    private static final int REMEMBERED_LOSSES = 1_000;
 
     /** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
     private static final long USABLE_FOR_MILLIS = 100;
@@ -58,9 +58,9 @@ private static final int REMEMBERED_LOSSES = 1_000;
     private final Map<String, Missing> missing = new HashMap<>();
 
     /** By name: when the nodes that have not come back were lost, the latest last. */
-private final LinkedHashMap<String, Long> lostAtMillis = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Long> lostAtMillis = new LinkedHashMap<>();
 
-/** The same as the missing ones, for the nodes that are left out since their disks do not answer. */
+    /** The same as the missing ones, for the nodes that are left out since their disks do not answer. */
     private final Map<WorkerHost, Missing> silentDisks = new HashMap<>();
 
     private Set<String> catalog = Set.of();
@@ -96,9 +96,10 @@ private final LinkedHashMap<String, Long> lostAtMillis = new LinkedHashMap<>();
                 .map(ClusterStatus.LostNode::peer)
                 .toList();
         expect(former.up().size() + justLost.size(), nowMillis);
-        former.lost().forEach(node -> noteLost(node.peer().name(), nowMillis - Math.max(0, wallMillis - node.lostMillis())));
-former.up().forEach(node -> noteLost(node.name(), nowMillis));
-// Their size is not known, so any may be the largest.
+        former.lost()
+                .forEach(node -> noteLost(node.peer().name(), nowMillis - Math.max(0, wallMillis - node.lostMillis())));
+        former.up().forEach(node -> noteLost(node.name(), nowMillis));
+        // Their size is not known, so any may be the largest.
         Stream.concat(former.up().stream(), justLost.stream())
                 .filter(node -> !hosts.containsKey(node.name()))
                 .forEach(
@@ -124,14 +125,20 @@ former.up().forEach(node -> noteLost(node.name(), nowMillis));
     }
 
     /** Returns, by name, for how long the nodes that were lost have stayed away. */
-Map<String, Long> absentMillis(long nowMillis) { return Map.copyOf(Maps.transformValues(lostAtMillis, sinceMillis -> nowMillis - sinceMillis)); }
+    Map<String, Long> absentMillis(long nowMillis) {
+        return Map.copyOf(Maps.transformValues(lostAtMillis, sinceMillis -> nowMillis - sinceMillis));
+    }
 
-private void noteLost(String name, long atMillis) {
-  if (!hosts.containsKey(name)) { lostAtMillis.putLast(name, atMillis); }
-  if (lostAtMillis.size() > REMEMBERED_LOSSES) { lostAtMillis.pollFirstEntry(); }
-}
+    private void noteLost(String name, long atMillis) {
+        if (!hosts.containsKey(name)) {
+            lostAtMillis.putLast(name, atMillis);
+        }
+        if (lostAtMillis.size() > REMEMBERED_LOSSES) {
+            lostAtMillis.pollFirstEntry();
+        }
+    }
 
-boolean lacksAtMostOneNode() {
+    boolean lacksAtMostOneNode() {
         return hosts.size() >= expectedNodes - 1;
     }
 
@@ -191,7 +198,8 @@ boolean lacksAtMostOneNode() {
     void add(WorkerHost host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
-        missing.remove(host.peer().name()); lostAtMillis.remove(host.peer().name());
+        missing.remove(host.peer().name());
+        lostAtMillis.remove(host.peer().name());
         host.catalogMember = isMember(host);
     }
 
@@ -199,7 +207,8 @@ boolean lacksAtMostOneNode() {
         expect(hosts.size(), nowMillis);
         usableUntilMillis = Long.MIN_VALUE;
         WorkerHost host = requireNonNull(hosts.remove(name));
-        noteLost(name, nowMillis); missing.values().removeIf(node -> nowMillis >= node.untilMillis());
+        noteLost(name, nowMillis);
+        missing.values().removeIf(node -> nowMillis >= node.untilMillis());
         missing.put(name, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
     }

@@ -42,8 +42,8 @@ final class Placement {
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
         int missing = cores - AttemptSeat.coresOf(group);
         long bytesEach = run.history.progress().memoryBytes() / cores;
-        ToIntFunction<WorkerHost> room =
-                host -> threads.containsKey(host) || run.hasTablesOn(host) ? host.freeCores() : host.freeCoresWith(bytesEach);
+        ToIntFunction<WorkerHost> room = host ->
+                threads.containsKey(host) || run.hasTablesOn(host) ? host.freeCores() : host.freeCoresWith(bytesEach);
         List<WorkerHost> free =
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
@@ -110,7 +110,9 @@ final class Placement {
         } else {
             Set<WorkerHost> former = new HashSet<>(run.formerHosts);
             ordered.sort(Comparator.<WorkerHost, Boolean>comparing(host -> !former.contains(host))
-                    .thenComparing(BEST_FIRST)); } return ordered;
+                    .thenComparing(BEST_FIRST));
+        }
+        return ordered;
     }
 
     private static List<AttemptSeat> seatsOf(Map<WorkerHost, Integer> threads) {

@@ -1,18 +1,18 @@
 package org.reachline.cluster.schedule;
 
-import java.util.stream.Collectors;
-import org.reachline.cluster.protocol.LeaderOrder;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.RunRole;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.policy.Demand;
 import org.reachline.cluster.policy.Entitlement;
 import org.reachline.cluster.policy.RunHistory;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
@@ -31,9 +31,9 @@ final class Run {
     private static final int DISK_TIME_PER_MEMORY_TIME = 2;
 
     /** Reports come at intervals, so a search is further than another only if it has this part more. */
-private static final int LEAST_GAIN_DIVISOR = 50;
+    private static final int LEAST_GAIN_DIVISOR = 50;
 
-final AwaitedTask task;
+    final AwaitedTask task;
     final int lane;
     final RetryPolicy retries = new RetryPolicy();
     final CrashAttribution suspicion = new CrashAttribution();
@@ -62,14 +62,14 @@ final AwaitedTask task;
     List<WorkerHost> formerHosts = List.of();
 
     /** Whether those nodes were told to keep the tables of that attempt, and no further one has begun. */
-private boolean keepsTables;
+    private boolean keepsTables;
 
-/** The most states that it had at any fault that left it tables, or 0. */
-private long statesAtFault;
+    /** The most states that it had at any fault that left it tables, or 0. */
+    private long statesAtFault;
 
-private boolean awaitsFurtherStates;
+    private boolean awaitsFurtherStates;
 
-/** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
+    /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
     @Nullable
     Broken broken;
 
@@ -121,31 +121,43 @@ private boolean awaitsFurtherStates;
     }
 
     /** Its attempt is ending with so many states, and the members keep their tables. */
-void keepTables(long states) { keepsTables = true; statesAtFault = Math.max(statesAtFault, states); awaitsFurtherStates = statesAtFault > 0; }
+    void keepTables(long states) {
+        keepsTables = true;
+        statesAtFault = Math.max(statesAtFault, states);
+        awaitsFurtherStates = statesAtFault > 0;
+    }
 
-/**
- * A search that goes on with its tables needs no checkpoint to get further. Once it is beyond all earlier attempts, their ends are no longer held against it,
- * unless a node broke down.
- */
-void noteStates(long states) {
-  if (awaitsFurtherStates && states - statesAtFault > statesAtFault / LEAST_GAIN_DIVISOR && !suspicion.endedANode()) {
-    awaitsFurtherStates = false; suspicion.progressed(); retries.forgetBreaks();
-  }
-}
+    /**
+     * A search that goes on with its tables needs no checkpoint to get further. Once it is beyond all earlier attempts, their ends are no longer held against it,
+     * unless a node broke down.
+     */
+    void noteStates(long states) {
+        if (awaitsFurtherStates
+                && states - statesAtFault > statesAtFault / LEAST_GAIN_DIVISOR
+                && !suspicion.endedANode()) {
+            awaitsFurtherStates = false;
+            suspicion.progressed();
+            retries.forgetBreaks();
+        }
+    }
 
-/** Whether a node's memory may hold tables that its next attempt would go on with. */
-boolean hasTablesOn(WorkerHost host) { return keepsTables && formerHosts.contains(host); }
+    /** Whether a node's memory may hold tables that its next attempt would go on with. */
+    boolean hasTablesOn(WorkerHost host) {
+        return keepsTables && formerHosts.contains(host);
+    }
 
-/** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. */
-void freeTablesOutside(List<AttemptSeat> seats) {
-  if (keepsTables) {
-    Set<WorkerHost> group = seats.stream().map(AttemptSeat::host).collect(Collectors.toSet());
-    formerHosts.stream().filter(host -> !group.contains(host)).forEach(host -> host.send(new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
-  }
-  keepsTables = false;
-}
+    /** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. */
+    void freeTablesOutside(List<AttemptSeat> seats) {
+        if (keepsTables) {
+            Set<WorkerHost> group = seats.stream().map(AttemptSeat::host).collect(Collectors.toSet());
+            formerHosts.stream()
+                    .filter(host -> !group.contains(host))
+                    .forEach(host -> host.send(new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
+        }
+        keepsTables = false;
+    }
 
-boolean composes() {
+    boolean composes() {
         return lane != RunRole.SEARCH.lane();
     }
 

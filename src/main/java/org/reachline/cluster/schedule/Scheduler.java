@@ -302,7 +302,9 @@ public final class Scheduler {
                 host.peer().name(),
                 fleet.originOf(host),
                 host.causeOfLoss(),
-                host.catalogMember, host.jobs(), host.joinedMillis,
+                host.catalogMember,
+                host.jobs(),
+                host.joinedMillis,
                 now());
     }
 
@@ -389,7 +391,7 @@ public final class Scheduler {
             case Report.Running(AttemptSpec spec) -> {
                 if (!takingOver || takeover.hasStarted(spec.task().run()) || !takeOver(host, spec)) {
                     // If it has only lost a member, the next attempt can use its tables.
-host.send(new LeaderOrder.InterruptAttempt(spec.runName(), spec.number()));
+                    host.send(new LeaderOrder.InterruptAttempt(spec.runName(), spec.number()));
                 }
             }
             case Report.Commit commit -> {

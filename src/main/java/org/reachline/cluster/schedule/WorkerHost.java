@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.stream.Stream;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.NodeSpeed;
@@ -149,9 +149,13 @@ final class WorkerHost {
     }
 
     /** Returns how many jobs it drives or has attempts of. */
-int jobs() { return (int) Stream.concat(driven.stream(), attempts.keySet().stream().map(attempt -> attempt.payer)).distinct().count(); }
+    int jobs() {
+        return (int) Stream.concat(driven.stream(), attempts.keySet().stream().map(attempt -> attempt.payer))
+                .distinct()
+                .count();
+    }
 
-/** Whether it runs or drives anything under which a node was lost before. */
+    /** Whether it runs or drives anything under which a node was lost before. */
     boolean hasSuspects() {
         return driven.stream().anyMatch(job -> job.suspicion.any())
                 || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());

@@ -97,10 +97,11 @@ public final class HeldWork {
                 engine.abort(run, number);
             }
             case LeaderOrder.InterruptAttempt(String run, long number) -> {
-// A coordinator that was cancelled first would dismiss its workers.
-engine.interrupt(run, number);
-Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop); }
-case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
+                // A coordinator that was cancelled first would dismiss its workers.
+                engine.interrupt(run, number);
+                Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
+            }
+            case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
         }
     }
 

@@ -15,8 +15,10 @@ public interface TaskEngine {
     /** Ends this node's part in a run's attempts up to this one. */
     void abort(String run, long attempt);
 
-/** Does the same, but may keep their tables for the next attempt. Those of this attempt are freed by its {@link #abort}. */
-default void interrupt(String run, long attempt) { abort(run, attempt); }
+    /** Does the same, but may keep their tables for the next attempt. Those of this attempt are freed by its {@link #abort}. */
+    default void interrupt(String run, long attempt) {
+        abort(run, attempt);
+    }
 
     /** Returns the runs that have files on this node. */
     Set<String> storedRuns();

@@ -53,9 +53,9 @@ final class Balancer {
     private static final double LEAST_PART_UNMOVED = 0.4;
 
     /** A new function moves every stored state. A search with more than so many of those for each pending one has too little left to gain. */
-private static final int MOST_STORED_PER_PENDING = 16;
+    private static final int MOST_STORED_PER_PENDING = 16;
 
-private static final int SEARCHING_PER_PAUSE = 8;
+    private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
     private static final int MOST_SAMPLES = 10_000;
@@ -67,7 +67,7 @@ private static final int SEARCHING_PER_PAUSE = 8;
     private final Crowding crowding;
     private WaveOrder.Assign current;
     private long storedStates;
-private long memoryBytes;
+    private long memoryBytes;
     private long usedNanos;
     private long machines;
     private long movedNanos;
@@ -115,7 +115,8 @@ private long memoryBytes;
         peakPending = Math.max(
                 (double) status.pendingWork(), peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
-        memoryBytes = status.memoryBytes(); storedStates = status.totalStates();
+        memoryBytes = status.memoryBytes();
+        storedStates = status.totalStates();
         usedNanos = busyNanos;
         machines = RoundChoice.machinesOf(members.stream().map(Assignment.Member::peer));
         int useful = width();
@@ -249,9 +250,11 @@ private long memoryBytes;
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
-        Division best = space.divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
+        Division best =
+                space.divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
         Division division = mayHashAnew(owners.size()) ? best : new Division(function, best.shares(), best.groupSize());
-if (dealsEqually()) { int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
+        if (dealsEqually()) {
+            int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1,
                     owners,
@@ -275,9 +278,12 @@ if (dealsEqually()) { int groupSize = division.groupSize() > 1 ? division.groupS
     }
 
     /** The last states of a search agree in many bits, so a sample of those would always ask for another function. A group that grows much moves most states anyway. */
-private boolean mayHashAnew(int owners) { return owners >= GROWTH_AT_ONCE * current.owners().size() || (double) storedStates <= MOST_STORED_PER_PENDING * peakPending; }
+    private boolean mayHashAnew(int owners) {
+        return owners >= GROWTH_AT_ONCE * current.owners().size()
+                || (double) storedStates <= MOST_STORED_PER_PENDING * peakPending;
+    }
 
-/** The workers have an assignment, for which they have held for some time. */
+    /** The workers have an assignment, for which they have held for some time. */
     void adopt(WaveOrder.Assign assignment, long heldNanos, long busyNanos) {
         LOG.debug(
                 "epoch {}: {} owners, after a pause of {} ms",

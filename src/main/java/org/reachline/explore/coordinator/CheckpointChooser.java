@@ -1,9 +1,9 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Map;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -38,14 +38,16 @@ final class CheckpointChooser {
     private final Set<String> lostFiles = new HashSet<>();
     private final Set<Peer> givenUp = new LinkedHashSet<>();
     private Map<String, Long> absentMillis;
-private long patienceNanos;
+    private long patienceNanos;
     private @Nullable FileFinder finder;
 
     CheckpointChooser(
             SearchSession session,
             Actor coordinator,
             Checkpoints checkpoints,
-            Supplier<List<Assignment.Member>> members, Map<String, Long> absentMillis) { this.absentMillis = absentMillis;
+            Supplier<List<Assignment.Member>> members,
+            Map<String, Long> absentMillis) {
+        this.absentMillis = absentMillis;
         this.session = session;
         this.coordinator = coordinator;
         this.checkpoints = checkpoints;
@@ -65,25 +67,41 @@ private long patienceNanos;
     }
 
     /** Gives the best use of some survivors, or nothing if that is to dismiss them. It waits for no holder. */
-void planRepair(Survivors survivors, Consumer<Optional<RepairPlan>> then) {
-  ReaderPatience none = new ReaderPatience(0, List.of(), absentMillis);
-  Consumer<Optional<Checkpoints.Saved>> choose = newest -> then.accept(RepairPlan.choose(session.space(), survivors, newest, none));
-  if (checkpoints.committed().isEmpty()) { choose.accept(Optional.empty()); return; }
-  Pointer pointer = checkpoints.committed().getFirst();
-  finder = new FileFinder(session, coordinator, none, members.get().stream().map(Assignment.Member::peer).toList());
-  finder.find(pointer.manifest(), bytes -> {
-    Manifest manifest = Manifest.read(bytes);
-    checkpoints.learn(pointer, manifest);
-    // Its lost copies are then made again, whether or not the repair uses it.
-    checkpoints.resume(pointer, manifest);
-    choose.accept(checkpoints.basis());
-  }, () -> choose.accept(Optional.empty()));
-}
+    void planRepair(Survivors survivors, Consumer<Optional<RepairPlan>> then) {
+        ReaderPatience none = new ReaderPatience(0, List.of(), absentMillis);
+        Consumer<Optional<Checkpoints.Saved>> choose = newest -> {
+            Optional<RepairPlan> plan = RepairPlan.choose(session.space(), survivors, newest, none);
+            plan.flatMap(RepairPlan::checkpoint)
+                    .ifPresent(saved -> noteBasis(saved.pointer().id().manifest()));
+            then.accept(plan);
+        };
+        if (checkpoints.committed().isEmpty()) {
+            choose.accept(Optional.empty());
+            return;
+        }
+        Pointer pointer = checkpoints.committed().getFirst();
+        finder = new FileFinder(
+                session,
+                coordinator,
+                none,
+                members.get().stream().map(Assignment.Member::peer).toList());
+        finder.find(
+                pointer.manifest(),
+                bytes -> {
+                    Manifest manifest = Manifest.read(bytes);
+                    checkpoints.learn(pointer, manifest);
+                    // Its lost copies are then made again, whether or not the repair uses it.
+                    checkpoints.resume(pointer, manifest);
+                    choose.accept(checkpoints.basis());
+                },
+                () -> choose.accept(Optional.empty()));
+    }
 
-/** Gives a stranded checkpoint whose holders are back, if it is whole. */
+    /** Gives a stranded checkpoint whose holders are back, if it is whole. */
     void returnTo(Pointer pointer, Consumer<Manifest> then) {
         lostFiles.clear();
-        givenUp.clear(); absentMillis = Map.of();
+        givenUp.clear();
+        absentMillis = Map.of();
         read(pointer, then);
     }
 

@@ -25,7 +25,7 @@ final class CheckpointSpacing {
 
     private static final int LEAST_SEARCHING_PER_SAVING = 4;
 
-/** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
+    /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
     private static final int EBB = 2;
 
     private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
@@ -36,7 +36,7 @@ final class CheckpointSpacing {
     private long restoredNanos;
     private long widestFrontier;
     private boolean ebbing;
-private boolean repaired;
+    private boolean repaired;
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
@@ -56,9 +56,11 @@ private boolean repaired;
     }
 
     /** The search has outlasted a fault with most of its tables, so it need not hurry to save them. */
-void recordRepaired() { repaired = true; }
+    void recordRepaired() {
+        repaired = true;
+    }
 
-/** A checkpoint is written, and has held the search up for so long. */
+    /** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
         savedNanos = nowNanos;
         widestFrontier = 0;
@@ -94,7 +96,11 @@ void recordRepaired() { repaired = true; }
         long askedNanos = asked.getAsLong();
         if (alone || costNanos == 0) {
             // One checkpoint that a busy machine has made slow must not put all but the first seconds at risk.
-return Math.max(askedNanos, Math.min(SEARCHING_PER_SAVING_ALONE * costNanos, Math.max(LEAST_SEARCHING_PER_SAVING * costNanos, 2 * (savedNanos - startNanos))));
+            return Math.max(
+                    askedNanos,
+                    Math.min(
+                            SEARCHING_PER_SAVING_ALONE * costNanos,
+                            Math.max(LEAST_SEARCHING_PER_SAVING * costNanos, 2 * (savedNanos - startNanos))));
         }
         long affordableNanos = Math.min(
                 SEARCHING_PER_SAVING * costNanos,

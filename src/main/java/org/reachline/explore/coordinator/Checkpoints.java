@@ -161,11 +161,17 @@ final class Checkpoints {
     }
 
     /** Begins a checkpoint of some owners' files, and returns their order. The manifest has all else. */
-    WaveOrder.Save begin(Manifest manifest, WaveOrder.Assign assignment, boolean searchEnded) { List<SearchParty> owners = assignment.owners();
+    WaveOrder.Save begin(Manifest manifest, WaveOrder.Assign assignment, boolean searchEnded) {
+        List<SearchParty> owners = assignment.owners();
         announced = false;
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
-        draft = new Draft(id, manifest.withIndex(SnapshotIndex.of(id, assignment, searchEnded)), owners, new ArrayList<>(), new ArrayList<>());
+        draft = new Draft(
+                id,
+                manifest.withIndex(SnapshotIndex.of(id, assignment, searchEnded)),
+                owners,
+                new ArrayList<>(),
+                new ArrayList<>());
         return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners), CheckpointLog.KEPT - 1));
     }
 

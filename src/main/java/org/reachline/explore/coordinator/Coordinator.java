@@ -1,11 +1,10 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Set;
-import org.reachline.explore.shard.ShardMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -24,6 +23,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveReport;
+import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.State;
@@ -69,7 +69,7 @@ public final class Coordinator extends Actor {
     private final Scouting scouting;
     private final EncodingContest contest;
     private final KeptStart kept;
-private final SearchController.Parts parts;
+    private final SearchController.Parts parts;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
@@ -136,45 +136,66 @@ private final SearchController.Parts parts;
         mender = new CheckpointMender(session, this, checkpoints, roster::ready);
         stranded = new StrandedWatch(session, this, checkpoints);
         spill = new SpillPolicy(session, assignment.maySpill());
-        recovery = new CheckpointChooser(session, this, checkpoints, handle::members, assignment.faults().absentMillis());
+        recovery = new CheckpointChooser(
+                session, this, checkpoints, handle::members, assignment.faults().absentMillis());
         scouting = new Scouting(session, ledger, handle);
         contest = new EncodingContest(session, ledger, handle);
         kept = new KeptStart(session, waves, handle);
-        parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch()); startNanos = session.nanoTime();
+        parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
+        startNanos = session.nanoTime();
         allowance = new TraceAllowance(session.environment().limits().traceMillis());
-        if (!checkpoints.committed().isEmpty()) { handle.show(ledger.progress(Progress.Phase.RESTORING, 1)); }
-execute(assignment.faults().endedAnAttempt() ? this::muster : this::startWithoutTables); }
+        if (!checkpoints.committed().isEmpty()) {
+            handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
+        }
+        execute(assignment.faults().endedAnAttempt() ? this::muster : this::startWithoutTables);
+    }
 
-private void muster() {
-  Runnable doWithout = () -> roster.dismissAll(this::startWithoutTables);
-  roster.muster(handle.members(), found -> found.ifPresentOrElse(survivors -> recovery.planRepair(survivors, plan -> plan.ifPresentOrElse(this::repair, doWithout)), doWithout));
-}
+    private void muster() {
+        Runnable doWithout = () -> roster.dismissAll(this::startWithoutTables);
+        roster.muster(
+                handle.members(),
+                found -> found.ifPresentOrElse(
+                        survivors ->
+                                recovery.planRepair(survivors, plan -> plan.ifPresentOrElse(this::repair, doWithout)),
+                        doWithout));
+    }
 
-private void startWithoutTables() {
-  Runnable start = () -> recovery.findNewest(this::startFrom);
-  if (checkpoints.committed().isEmpty()) { kept.lookUp(this, options, start); } else { start.run(); }
-}
+    private void startWithoutTables() {
+        Runnable start = () -> recovery.findNewest(this::startFrom);
+        if (checkpoints.committed().isEmpty()) {
+            kept.lookUp(this, options, start);
+        } else {
+            start.run();
+        }
+    }
 
-private void repair(RepairPlan plan) { Survivors survivors = plan.survivors();
-  Manifest manifest = survivors.asCheckpoint();
-  roster.retain(Set.copyOf(survivors.workers()));
-  prepare(manifest, true);
-  handle.show(ledger.progress(Progress.Phase.RESTORING, survivors.formerOwners()));
-  roster.enlist(handle.members(), options.spread() > 0 ? Integer.MAX_VALUE : survivors.formerOwners(),
-      () -> newController(manifest, plan.deal(session.space(), roster.ready())).repair(plan));
-}
+    private void repair(RepairPlan plan) {
+        Survivors survivors = plan.survivors();
+        Manifest manifest = survivors.asCheckpoint();
+        roster.retain(Set.copyOf(survivors.workers()));
+        prepare(manifest, true);
+        handle.show(ledger.progress(Progress.Phase.RESTORING, survivors.formerOwners()));
+        roster.enlist(
+                handle.members(),
+                options.spread() > 0 ? Integer.MAX_VALUE : survivors.formerOwners(),
+                () -> newController(manifest, plan.deal(session.space(), roster.ready()))
+                        .repair(plan));
+    }
 
-private void prepare(Manifest manifest, boolean hasStates) {
-  roster.equip(manifest.encoding(), spill.begin(handle.members()), session.space().under(manifest.encoding()).tuning().outrunsPaths());
-  ledger.continueFrom(manifest);
-  scouting.allow(!spill.spilling(), hasStates);
-  contest.begin();
-}
+    private void prepare(Manifest manifest, boolean hasStates) {
+        roster.equip(
+                manifest.encoding(),
+                spill.begin(handle.members()),
+                session.space().under(manifest.encoding()).tuning().outrunsPaths());
+        ledger.continueFrom(manifest);
+        scouting.allow(!spill.spilling(), hasStates);
+        contest.begin();
+    }
 
-private SearchController newController(Manifest from, ShardMap map) {
-  controller = new SearchController(session, options, parts, from, map, crowding);
-  return controller;
-}
+    private SearchController newController(Manifest from, ShardMap map) {
+        controller = new SearchController(session, options, parts, from, map, crowding);
+        return controller;
+    }
 
     public Exploration exploration() {
         return handle;
@@ -200,13 +221,16 @@ private SearchController newController(Manifest from, ShardMap map) {
             if (!Arrays.equals(suiting, manifest.encoding())) {
                 startFrom(Manifest.empty(suiting));
                 return;
-            } } prepare(manifest, !manifest.ranges().isEmpty()); Optional<Integer> planned = kept.graph()
+            }
+        }
+        prepare(manifest, !manifest.ranges().isEmpty());
+        Optional<Integer> planned = kept.graph()
                 .map(_ -> kept.owners())
                 .or(() -> session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners));
         int useful = planned.orElseGet(
                 () -> session.space().under(manifest.encoding()).usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
-        
+
         boolean oneOwner = TeamPolicy.suits(session, options, manifest, crowding, spill)
                 && TeamPolicy.isOneNode(session, handle.members());
         int workers = options.spread() > 0
@@ -214,7 +238,11 @@ private SearchController newController(Manifest from, ShardMap map) {
                         || (!manifest.ranges().isEmpty() && !oneOwner)
                 ? Integer.MAX_VALUE
                 : planned.orElse(manifest.ranges().isEmpty() ? useful : 1);
-        roster.enlist(handle.members(), workers, () -> newController(manifest, FirstMap.of(session, parts, manifest, crowding)).start(manifest, recovery.patience()));
+        roster.enlist(
+                handle.members(),
+                workers,
+                () -> newController(manifest, FirstMap.of(session, parts, manifest, crowding))
+                        .start(manifest, recovery.patience()));
     }
 
     private void record(WaveReport status) {
@@ -570,7 +598,11 @@ private SearchController newController(Manifest from, ShardMap map) {
     }
 
     private void giveUp(RuntimeException cause) {
-        List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals()); if (cause instanceof InterruptedAttemptException && !handle.suspending()) { session.noteInterrupted(); } leave();
+        List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals());
+        if (cause instanceof InterruptedAttemptException && !handle.suspending()) {
+            session.noteInterrupted();
+        }
+        leave();
         handle.fail(cause instanceof NoVerdictException limit ? FailureWithWitnesses.of(limit, found) : cause);
     }
 
@@ -587,7 +619,9 @@ private SearchController newController(Manifest from, ShardMap map) {
         endAfterCount();
         searching = false;
         // After a fault, the workers wait to hear whether another attempt wants their tables.
-if (!session.isInterrupted()) { roster.dismissAll(() -> {}); }
+        if (!session.isInterrupted()) {
+            roster.dismissAll(() -> {});
+        }
         if (paths != null) {
             paths.close();
         }

@@ -1,23 +1,23 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.shard.ShardMap;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.List;
-import org.reachline.explore.message.SearchParty;
+import java.util.Optional;
 import org.reachline.explore.group.SearchSession;
-import org.reachline.explore.shard.Sample;
-import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
+
 /** Deals the shards to the ready workers of a search that starts. */
 final class FirstMap {
-private FirstMap() {}
+    private FirstMap() {}
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
     static ShardMap of(SearchSession session, SearchController.Parts parts, Manifest from, Crowding crowding) {
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
-int owners = parts.roster().ready().size();
+        int owners = parts.roster().ready().size();
         if (parts.spill().spilling()) {
             return ShardMap.even(new byte[0], owners);
         }
@@ -42,5 +42,4 @@ int owners = parts.roster().ready().size();
                         function, ShardDealer.dealAnew(known, owners).owners()))
                 .orElseGet(() -> ShardMap.even(function, owners));
     }
-
 }

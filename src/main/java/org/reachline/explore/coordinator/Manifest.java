@@ -27,11 +27,35 @@ record Manifest(
         long resumedStates,
         long networkBytes,
         long busyNanos,
-        boolean handedOver, SnapshotIndex index) {
-/** Makes one without an index. */
-Manifest(List<FileRange> ranges, List<Sample> weights, byte[] encoding, byte[] shardFunction, long states, long pendingWork, List<Sighting> sightings, long resumedStates, long networkBytes, long busyNanos, boolean handedOver) {
-this(ranges, weights, encoding, shardFunction, states, pendingWork, sightings, resumedStates, networkBytes, busyNanos, handedOver, SnapshotIndex.NONE); }
-
+        boolean handedOver,
+        SnapshotIndex index) {
+    /** Makes one without an index. */
+    Manifest(
+            List<FileRange> ranges,
+            List<Sample> weights,
+            byte[] encoding,
+            byte[] shardFunction,
+            long states,
+            long pendingWork,
+            List<Sighting> sightings,
+            long resumedStates,
+            long networkBytes,
+            long busyNanos,
+            boolean handedOver) {
+        this(
+                ranges,
+                weights,
+                encoding,
+                shardFunction,
+                states,
+                pendingWork,
+                sightings,
+                resumedStates,
+                networkBytes,
+                busyNanos,
+                handedOver,
+                SnapshotIndex.NONE);
+    }
 
     /** Returns the checkpoint of a run that has done nothing. */
     static Manifest empty(byte[] encoding) {
@@ -51,10 +75,27 @@ this(ranges, weights, encoding, shardFunction, states, pendingWork, sightings, r
         return Cbor.read(Zstd.decompress(bytes), Manifest.class);
     }
 
-    Manifest withFiles(List<FileRange> stored, List<Sample> storedWeights) { return with(stored, storedWeights, index); }
+    Manifest withFiles(List<FileRange> stored, List<Sample> storedWeights) {
+        return with(stored, storedWeights, index);
+    }
 
-Manifest withIndex(SnapshotIndex known) { return with(ranges, weights, known); }
+    Manifest withIndex(SnapshotIndex known) {
+        return with(ranges, weights, known);
+    }
 
-private Manifest with(List<FileRange> stored, List<Sample> storedWeights, SnapshotIndex known) {
-return new Manifest(stored, storedWeights, encoding, shardFunction, states, pendingWork, sightings, resumedStates, networkBytes, busyNanos, handedOver, known); }
+    private Manifest with(List<FileRange> stored, List<Sample> storedWeights, SnapshotIndex known) {
+        return new Manifest(
+                stored,
+                storedWeights,
+                encoding,
+                shardFunction,
+                states,
+                pendingWork,
+                sightings,
+                resumedStates,
+                networkBytes,
+                busyNanos,
+                handedOver,
+                known);
+    }
 }

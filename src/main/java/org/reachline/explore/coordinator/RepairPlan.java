@@ -1,16 +1,17 @@
 package org.reachline.explore.coordinator;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.ReaderPatience;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.StateSpace;
-import org.reachline.explore.shard.Division;
-import org.reachline.explore.message.SearchParty;
-import java.util.Arrays;
-import org.reachline.explore.message.StoredFile;
-import java.util.List;
-import org.reachline.explore.message.FileRange;
-import java.util.BitSet;
+
 /**
  * How a search goes on with the tables of some survivors.
  *
@@ -22,7 +23,8 @@ record RepairPlan(Survivors survivors, Optional<Checkpoints.Saved> checkpoint, R
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
      * not waited for, since the survivors can do without them.
      */
-    static Optional<RepairPlan> choose(StateSpace space, Survivors survivors, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
+    static Optional<RepairPlan> choose(
+            StateSpace space, Survivors survivors, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
         RepairPlan alone = new RepairPlan(survivors, Optional.empty(), patience);
         if (newest.isEmpty()) {
             return Optional.of(alone);
@@ -37,18 +39,23 @@ record RepairPlan(Survivors survivors, Optional<Checkpoints.Saved> checkpoint, R
                 && areAtHand(helped.files(), patience)) {
             return Optional.of(helped);
         }
-        return saved.states() > kept.states() && areAtHand(saved.files(), patience) ? Optional.empty() : Optional.of(alone);
+        return saved.states() > kept.states() && areAtHand(saved.files(), patience)
+                ? Optional.empty()
+                : Optional.of(alone);
     }
 
     private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {
-        return files.stream().allMatch(file -> file.holders().stream().anyMatch(holder -> !patience.absentMillis().containsKey(holder.name())));
+        return files.stream()
+                .allMatch(file -> file.holders().stream()
+                        .anyMatch(holder -> !patience.absentMillis().containsKey(holder.name())));
     }
 
     /** Returns the files of the checkpoint that may have states of the lost shards. */
     List<StoredFile> files() {
         BitSet lost = survivors.lost();
         return checkpoint.map(Checkpoints.Saved::manifest).stream()
-                .flatMap(saved -> saved.ranges().stream().filter(range -> saved.index().mayHold(range, lost)))
+                .flatMap(saved ->
+                        saved.ranges().stream().filter(range -> saved.index().mayHold(range, lost)))
                 .flatMap(FileRange::files)
                 .toList();
     }
@@ -62,7 +69,8 @@ record RepairPlan(Survivors survivors, Optional<Checkpoints.Saved> checkpoint, R
         boolean replaced = checkpoint.isPresent() && !newcomers.isEmpty() && owners.size() >= survivors.formerOwners();
         Manifest kept = survivors.asCheckpoint();
         Division division = space.under(kept.encoding())
-                .divideByWeight(checkpoint.map(saved -> saved.manifest().weights()).orElse(List.of()))
+                .divideByWeight(
+                        checkpoint.map(saved -> saved.manifest().weights()).orElse(List.of()))
                 .orElseGet(() -> Division.even(kept.shardFunction()));
         return survivors.deal(owners, replaced ? newcomers : owners, division);
     }

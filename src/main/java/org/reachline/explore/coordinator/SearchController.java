@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.message.CheckpointId;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -13,16 +12,13 @@ import java.util.function.BooleanSupplier;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
-import org.reachline.explore.shard.Division;
-import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
@@ -39,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SearchController {
     private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
-
 
     /** A group that is fuller than this when one node runs out would gain little by equal parts. */
     private static final double MOST_UNEVEN_FILL = 0.75;
@@ -82,7 +77,9 @@ final class SearchController {
     }
 
     /** The roster has a ready worker. */
-    SearchController(SearchSession session, CheckOptions options, Parts parts, Manifest from, ShardMap map, Crowding crowding) { this.session = session;
+    SearchController(
+            SearchSession session, CheckOptions options, Parts parts, Manifest from, ShardMap map, Crowding crowding) {
+        this.session = session;
         this.options = options;
         this.parts = parts;
         this.crowding = crowding;
@@ -103,7 +100,6 @@ final class SearchController {
         spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, parts.handle()::expectsFaults, startNanos);
     }
 
-
     void start(Manifest from, ReaderPatience patience) {
         parts.waves().send(parts.roster().ready(), withPast(balancer.current()), _ -> {
             if (parts.kept().graph().isPresent()) {
@@ -117,17 +113,26 @@ final class SearchController {
         });
     }
 
-/** Takes the place of {@link #start} if the first map is built around some survivors. */
-void repair(RepairPlan plan) {
-  phase = Progress.Phase.RESTORING;
-  new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> { spacing.recordRepaired(); balancer.adopt(last, 0, parts.ledger().busyNanos()); searchRestored(); });
-}
+    /** Takes the place of {@link #start} if the first map is built around some survivors. */
+    void repair(RepairPlan plan) {
+        phase = Progress.Phase.RESTORING;
+        new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> {
+            spacing.recordRepaired();
+            balancer.adopt(last, 0, parts.ledger().busyNanos());
+            searchRestored();
+        });
+    }
 
-private WaveOrder.Assign withPast(WaveOrder.Assign assignment) { return assignment.after(parts.ledger().past(parts.roster().start())); }
+    private WaveOrder.Assign withPast(WaveOrder.Assign assignment) {
+        return assignment.after(parts.ledger().past(parts.roster().start()));
+    }
 
-private void searchRestored() { spacing.recordRestored(session.nanoTime()); search(); }
+    private void searchRestored() {
+        spacing.recordRestored(session.nanoTime());
+        search();
+    }
 
-/** The parts are as good as a checkpoint, so none is saved. */
+    /** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
         phase = Progress.Phase.RESTORING;
         parts.waves()
@@ -140,13 +145,19 @@ private void searchRestored() { spacing.recordRestored(session.nanoTime()); sear
                         }));
     }
 
-private void restore(Manifest from, ReaderPatience patience) {
-FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
-checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
-parts.checkpoints().basis().ifPresent(saved -> parts.ledger().noteContained(saved.pointer().id()));
-balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos()); searchRestored(); }); }
+    private void restore(Manifest from, ReaderPatience patience) {
+        FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
+            checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
+            parts.checkpoints()
+                    .basis()
+                    .ifPresent(saved ->
+                            parts.ledger().noteContained(saved.pointer().id()));
+            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
+            searchRestored();
+        });
+    }
 
-private void search() {
+    private void search() {
         phase = Progress.Phase.SEARCHING;
         poller.poll(WaveOrder.Phase.EXPAND, status -> {
             if (options.failFast()
@@ -315,7 +326,9 @@ private void search() {
             formerOwners.addAll(balancer.current().owners());
             parts.waves()
                     .send(
-                            parts.roster().ready(), withPast(assignment), _ -> poller.settle(after -> {
+                            parts.roster().ready(),
+                            withPast(assignment),
+                            _ -> poller.settle(after -> {
                                 moving = false;
                                 checkState(
                                         Arrays.equals(before.states(), after.states()), "states were lost in a move");
@@ -342,34 +355,37 @@ private void search() {
         parts.checkpoints().announce();
         boolean handingOver = parts.handle().suspending();
         long askedNanos = session.nanoTime();
-        poller.settle(cut -> { // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
-            long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
-            savedAsWanted = saveWanted;
-            List<SearchParty> owners = balancer.current().owners();
-            Manifest manifest = parts.ledger()
-                    .cut(
-                            parts.spill().spilling()
-                                    ? new byte[0]
-                                    : balancer.current().map().function(),
-                            handingOver);
-            parts.ledger().expectWriters(owners.size());
-            WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current(), cut.pendingMarkings() == 0);
-parts.ledger().noteContained(new CheckpointId(session.attempt(), order.checkpoint()));
-parts.waves().send(owners, order, _ -> {
-                if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
-                    searchWhileWriting(session.nanoTime() - heldNanos);
-                } else {
-                    poller.settle(_ -> {
-                        recordSaved(session.nanoTime() - heldNanos);
-                        if (handingOver) {
-                            handOver();
+        poller.settle(
+                cut -> { // Until the cut, the workers took in their batches. That costs nothing more unless they had to
+                    // load for it.
+                    long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
+                    savedAsWanted = saveWanted;
+                    List<SearchParty> owners = balancer.current().owners();
+                    Manifest manifest = parts.ledger()
+                            .cut(
+                                    parts.spill().spilling()
+                                            ? new byte[0]
+                                            : balancer.current().map().function(),
+                                    handingOver);
+                    parts.ledger().expectWriters(owners.size());
+                    WaveOrder.Save order =
+                            parts.checkpoints().begin(manifest, balancer.current(), cut.pendingMarkings() == 0);
+                    parts.ledger().noteContained(new CheckpointId(session.attempt(), order.checkpoint()));
+                    parts.waves().send(owners, order, _ -> {
+                        if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
+                            searchWhileWriting(session.nanoTime() - heldNanos);
                         } else {
-                            poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
+                            poller.settle(_ -> {
+                                recordSaved(session.nanoTime() - heldNanos);
+                                if (handingOver) {
+                                    handOver();
+                                } else {
+                                    poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
+                                }
+                            });
                         }
                     });
-                }
-            });
-        });
+                });
     }
 
     /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */

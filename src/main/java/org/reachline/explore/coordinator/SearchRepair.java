@@ -1,16 +1,16 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.shard.ShardMap;
-import org.slf4j.LoggerFactory;
-import org.reachline.explore.message.WaveOrder;
-import org.slf4j.Logger;
+import com.google.common.base.Ascii;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.SearchParty;
-import java.util.List;
-import java.util.function.Consumer;
 import org.reachline.explore.message.SearchPast;
-import java.util.concurrent.TimeUnit;
-import com.google.common.base.Ascii;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.ShardMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes the {@link Survivors} of a fault to a consistent cut from which the search can go on. Each step ends at such a cut. Used by the
@@ -37,7 +37,12 @@ final class SearchRepair {
     private final long startNanos;
     private WaveOrder.Assign assignment;
 
-    SearchRepair(SearchSession session, SearchController.Parts parts, Poller poller, RepairPlan plan, WaveOrder.Assign assignment) {
+    SearchRepair(
+            SearchSession session,
+            SearchController.Parts parts,
+            Poller poller,
+            RepairPlan plan,
+            WaveOrder.Assign assignment) {
         this.session = session;
         this.parts = parts;
         this.poller = poller;
@@ -49,13 +54,19 @@ final class SearchRepair {
 
     /** {@code then} gets the assignment that holds at the end. */
     void start(Consumer<WaveOrder.Assign> then) {
-        Runnable repair = () -> plan.checkpoint().ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire("nothing", false, then)));
+        Runnable repair = () -> plan.checkpoint()
+                .ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire("nothing", false, then)));
         survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, repair), repair);
     }
 
     private void empty(Runnable then) {
         SearchPast past = parts.ledger().past(parts.roster().start());
-        parts.waves().send(assignment.owners(), new WaveOrder.Repair(assignment.after(past), survivors.lost().toLongArray()), _ -> then.run());
+        parts.waves()
+                .send(
+                        assignment.owners(),
+                        new WaveOrder.Repair(
+                                assignment.after(past), survivors.lost().toLongArray()),
+                        _ -> then.run());
     }
 
     private void restore(Checkpoints.Saved saved, Consumer<WaveOrder.Assign> then) {
@@ -67,17 +78,29 @@ final class SearchRepair {
                 parts.ledger().forgetContained();
                 assignment = new WaveOrder.Assign(assignment.epoch() + 1, assignment.owners(), assignment.map());
                 empty(() -> refire("nothing", false, then));
-            } else { refire("the last checkpoint", saved.manifest().index().searchEnded(), then); }
+            } else {
+                refire("the last checkpoint", saved.manifest().index().searchEnded(), then);
+            }
         }));
     }
 
     private void refire(String source, boolean complete, Consumer<WaveOrder.Assign> then) {
-        settleAfter(assignment.owners(), new WaveOrder.Refire(complete), () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> end(source, then)));
+        settleAfter(
+                assignment.owners(),
+                new WaveOrder.Refire(complete),
+                () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> end(source, then)));
     }
 
     private void end(String source, Consumer<WaveOrder.Assign> then) {
-        LOG.info("Task {} goes on with the tables of {} of its {} owners. It made {} of {} shards again from {} in {} ms", Ascii.truncate(session.run(), NAME_LENGTH, ""),
-                survivors.workers().size(), survivors.formerOwners(), survivors.lost().cardinality(), ShardMap.SHARDS, source, TimeUnit.NANOSECONDS.toMillis(session.nanoTime() - startNanos));
+        LOG.info(
+                "Task {} goes on with the tables of {} of its {} owners. It made {} of {} shards again from {} in {} ms",
+                Ascii.truncate(session.run(), NAME_LENGTH, ""),
+                survivors.workers().size(),
+                survivors.formerOwners(),
+                survivors.lost().cardinality(),
+                ShardMap.SHARDS,
+                source,
+                TimeUnit.NANOSECONDS.toMillis(session.nanoTime() - startNanos));
         then.accept(assignment);
     }
 

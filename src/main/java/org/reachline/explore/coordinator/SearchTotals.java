@@ -1,18 +1,18 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.CheckpointLog;
-import org.reachline.explore.message.CheckpointId;
-import java.util.Queue;
-import com.google.common.collect.EvictingQueue;
-import org.reachline.explore.message.SearchPast;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.math.BigInteger;
+import com.google.common.collect.EvictingQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
+import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.TimeAccount;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Sighting;
@@ -37,8 +37,8 @@ final class SearchTotals {
     private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
     private final List<PartName> parts = new ArrayList<>();
     private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
-private boolean anyUnread;
-private Manifest base = Manifest.empty(new byte[0]);
+    private boolean anyUnread;
+    private Manifest base = Manifest.empty(new byte[0]);
     private WaveReport latest = WaveReport.NONE;
     private TimeAccount time = TimeAccount.NONE;
     private long heldStates;
@@ -54,7 +54,8 @@ private Manifest base = Manifest.empty(new byte[0]);
 
     /** Starts again from a checkpoint. What was sighted stays true. */
     void continueFrom(Manifest manifest) {
-        base = manifest; contained.clear();
+        base = manifest;
+        contained.clear();
         tallies.clear();
         markingLists.clear();
         parts.clear();
@@ -75,7 +76,8 @@ private Manifest base = Manifest.empty(new byte[0]);
         receivedBytes += status.receivedBytes();
         busyNanos += status.time().busyNanos();
         time = time.plus(status.time());
-        networkBytes += status.networkBytes(); anyUnread |= !status.notesOf(Note.Unread.class).isEmpty();
+        networkBytes += status.networkBytes();
+        anyUnread |= !status.notesOf(Note.Unread.class).isEmpty();
         for (Note.Written written : status.notesOf(Note.Written.class)) {
             writers--;
             writingNanos += written.heldNanos();
@@ -215,18 +217,26 @@ private Manifest base = Manifest.empty(new byte[0]);
     }
 
     /** Returns what the owners of an epoch that begins at this consistent cut should remember. */
-SearchPast past(SearchPast.Start start) { return new SearchPast(start, sightings(), busyNanos, networkBytes, List.copyOf(contained)); }
+    SearchPast past(SearchPast.Start start) {
+        return new SearchPast(start, sightings(), busyNanos, networkBytes, List.copyOf(contained));
+    }
 
-/** The tables hold at least all states of this checkpoint. */
-void noteContained(CheckpointId checkpoint) { contained.add(checkpoint); }
+    /** The tables hold at least all states of this checkpoint. */
+    void noteContained(CheckpointId checkpoint) {
+        contained.add(checkpoint);
+    }
 
-/** Shards have become empty, so the tables no longer contain any checkpoint. */
-void forgetContained() { contained.clear(); }
+    /** Shards have become empty, so the tables no longer contain any checkpoint. */
+    void forgetContained() {
+        contained.clear();
+    }
 
-/** Whether a file could not be read in a repair. */
-boolean anyUnread() { return anyUnread; }
+    /** Whether a file could not be read in a repair. */
+    boolean anyUnread() {
+        return anyUnread;
+    }
 
-/** Returns the manifest of this consistent cut, still without its files. */
+    /** Returns the manifest of this consistent cut, still without its files. */
     Manifest cut(byte[] shardFunction, boolean handedOver) {
         return new Manifest(
                 List.of(),

@@ -1,13 +1,14 @@
 package org.reachline.explore.coordinator;
 
-import java.util.TreeMap;
-import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.message.WaveOrder;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.BitSet;
-import org.reachline.explore.message.FileRange;
+import java.util.TreeMap;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+
 /**
  * Tells which files of a checkpoint a repair must read.
  *
@@ -21,7 +22,9 @@ record SnapshotIndex(Map<String, long[]> shardsByPrefix, boolean searchEnded) {
         Map<String, long[]> shards = new TreeMap<>();
         List<SearchParty> owners = assignment.owners();
         for (int owner = 0; owner < owners.size(); owner++) {
-            shards.put(checkpoint.snapshotPrefix(owners.get(owner).number()), assignment.map().shardsOf(owner).toLongArray());
+            shards.put(
+                    checkpoint.snapshotPrefix(owners.get(owner).number()),
+                    assignment.map().shardsOf(owner).toLongArray());
         }
         return new SnapshotIndex(shards, searchEnded);
     }

@@ -1,23 +1,25 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.shard.Division;
-import org.reachline.explore.message.CheckpointId;
-import java.util.Map;
-import org.reachline.explore.shard.ShardMap;
-import java.util.BitSet;
-import java.util.Optional;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Collections;
-import org.reachline.explore.message.SearchParty;
-import java.util.Comparator;
-import org.reachline.explore.message.KeptShards;
-import org.reachline.explore.message.WaveOrder;
-import java.util.ArrayList;
-import org.reachline.explore.message.SearchPast;
-import java.util.function.ToLongFunction;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.SearchPast;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.ShardMap;
+
 /**
  * The workers whose tables from an earlier attempt fit together, and the shards that none of them holds. It needs nothing but their own
  * reports, so the earlier coordinator may be among the lost. Immutable.
@@ -35,17 +37,24 @@ final class Survivors {
         this.tables = tables;
         this.searched = searched;
         Map<Integer, SearchParty> byNumber = Maps.uniqueIndex(mustered, SearchParty::number);
-        workers = tables.stream().map(one -> requireNonNull(byNumber.get(one.worker()))).toList();
+        workers = tables.stream()
+                .map(one -> requireNonNull(byNumber.get(one.worker())))
+                .toList();
     }
 
     /** Returns nothing if no shard is left whole. */
     static Optional<Survivors> among(List<SearchParty> mustered, List<KeptShards> reports) {
-        Optional<SearchPast.Start> newest = reports.stream().map(one -> one.past().start()).max(SearchPast.Start.OLDEST_FIRST);
-        List<KeptShards> related = reports.stream().filter(one -> newest.equals(Optional.of(one.past().start()))).sorted(Comparator.comparingInt(KeptShards::worker)).toList();
+        Optional<SearchPast.Start> newest =
+                reports.stream().map(one -> one.past().start()).max(SearchPast.Start.OLDEST_FIRST);
+        List<KeptShards> related = reports.stream()
+                .filter(one -> newest.equals(Optional.of(one.past().start())))
+                .sorted(Comparator.comparingInt(KeptShards::worker))
+                .toList();
         int epoch = related.stream().mapToInt(KeptShards::epoch).max().orElse(0);
         boolean searched = related.stream().anyMatch(one -> one.epoch() == epoch && one.searched());
         List<KeptShards> usable = searched
-                ? withoutGaps(related.stream().filter(one -> one.epoch() == epoch).toList())
+                ? withoutGaps(
+                        related.stream().filter(one -> one.epoch() == epoch).toList())
                 : related.stream().filter(one -> one.unmoved().length > 0).toList();
         return usable.isEmpty() ? Optional.empty() : Optional.of(new Survivors(usable, searched, mustered));
     }
@@ -53,7 +62,9 @@ final class Survivors {
     private static List<KeptShards> withoutGaps(List<KeptShards> all) {
         List<KeptShards> left = new ArrayList<>(all);
         for (KeptShards sender : all) {
-            if (left.stream().anyMatch(receiver -> receiver.batches().received()[sender.index()] < sender.batches().forgotten()[receiver.index()])) {
+            if (left.stream()
+                    .anyMatch(receiver -> receiver.batches().received()[sender.index()]
+                            < sender.batches().forgotten()[receiver.index()])) {
                 left.remove(sender);
             }
         }
@@ -66,25 +77,45 @@ final class Survivors {
 
     /** Returns how many owners the search had. */
     int formerOwners() {
-        return tables.stream().mapToInt(one -> one.batches().sent().length).max().orElseThrow();
+        return tables.stream()
+                .mapToInt(one -> one.batches().sent().length)
+                .max()
+                .orElseThrow();
     }
 
     /** Returns them as a checkpoint without files. Its states include those of shards that were being moved. */
     Manifest asCheckpoint() {
         KeptShards latest = Collections.max(tables, Comparator.comparingInt(KeptShards::epoch));
-        return new Manifest(List.of(), List.of(), latest.encoding(), latest.function(), sum(KeptShards::states), sum(KeptShards::pendingWork), List.of(), 0,
-                latest.past().networkBytes(), latest.past().busyNanos() + sum(one -> one.epoch() == latest.epoch() ? one.busyNanos() : 0), false);
+        return new Manifest(
+                List.of(),
+                List.of(),
+                latest.encoding(),
+                latest.function(),
+                sum(KeptShards::states),
+                sum(KeptShards::pendingWork),
+                List.of(),
+                0,
+                latest.past().networkBytes(),
+                latest.past().busyNanos() + sum(one -> one.epoch() == latest.epoch() ? one.busyNanos() : 0),
+                false);
     }
 
     /** Returns the order that delivers what was in flight between them, unless nothing that matters can have been. */
     Optional<WaveOrder.Flush> flush() {
         return searched
-                ? Optional.of(new WaveOrder.Flush(workers, tables.stream().mapToInt(KeptShards::index).toArray(), tables.stream().mapToInt(this::mostMissing).toArray()))
+                ? Optional.of(new WaveOrder.Flush(
+                        workers,
+                        tables.stream().mapToInt(KeptShards::index).toArray(),
+                        tables.stream().mapToInt(this::mostMissing).toArray()))
                 : Optional.empty();
     }
 
     private int mostMissing(KeptShards sender) {
-        return tables.stream().mapToInt(receiver -> sender.batches().sent()[receiver.index()] - receiver.batches().received()[sender.index()]).max().orElseThrow();
+        return tables.stream()
+                .mapToInt(receiver -> sender.batches().sent()[receiver.index()]
+                        - receiver.batches().received()[sender.index()])
+                .max()
+                .orElseThrow();
     }
 
     BitSet lost() {
@@ -94,39 +125,46 @@ final class Survivors {
         return lost;
     }
 
-/** Whether each of their shards holds at least what it held in a checkpoint. */
-boolean contain(CheckpointId checkpoint) {
-  int epoch = tables.stream().mapToInt(KeptShards::epoch).max().orElseThrow();
-  return tables.stream().anyMatch(one -> one.epoch() == epoch && one.past().contained().contains(checkpoint));
-}
-
-/**
- * Leaves each survivor its shards, and gives the takers equal shares of the lost ones. Each gets a run of neighbours, as
- * {@link org.reachline.explore.shard.Stretches} need.
- *
- * @param owners the survivors and the takers
- */
-ShardMap deal(List<SearchParty> owners, List<SearchParty> takers, Division division) {
-  short[] dealt = new short[ShardMap.SHARDS];
-  for (int survivor = 0; survivor < tables.size(); survivor++) {
-    short owner = (short) owners.indexOf(workers.get(survivor));
-    shardsOf(tables.get(survivor)).stream().forEach(shard -> dealt[shard] = owner);
-  }
-  BitSet lost = lost();
-  double total = lost.stream().mapToDouble(shard -> division.shares()[shard]).sum();
-  double given = 0;
-  for (int first = 0; first < dealt.length; first += division.groupSize()) {
-    int offset = first;
-    int[] group = lost.get(first, first + division.groupSize()).stream().map(bit -> offset + bit).toArray();
-    if (group.length > 0) {
-      double share = Arrays.stream(group).mapToDouble(shard -> division.shares()[shard]).sum();
-      short owner = (short) owners.indexOf(takers.get(Math.min(takers.size() - 1, (int) ((given + share / 2) / total * takers.size()))));
-      Arrays.stream(group).forEach(shard -> dealt[shard] = owner);
-      given += share;
+    /** Whether each of their shards holds at least what it held in a checkpoint. */
+    boolean contain(CheckpointId checkpoint) {
+        int epoch = tables.stream().mapToInt(KeptShards::epoch).max().orElseThrow();
+        return tables.stream()
+                .anyMatch(one -> one.epoch() == epoch && one.past().contained().contains(checkpoint));
     }
-  }
-  return new ShardMap(asCheckpoint().shardFunction(), dealt);
-}
+
+    /**
+     * Leaves each survivor its shards, and gives the takers equal shares of the lost ones. Each gets a run of neighbours, as
+     * {@link org.reachline.explore.shard.Stretches} need.
+     *
+     * @param owners the survivors and the takers
+     */
+    ShardMap deal(List<SearchParty> owners, List<SearchParty> takers, Division division) {
+        short[] dealt = new short[ShardMap.SHARDS];
+        for (int survivor = 0; survivor < tables.size(); survivor++) {
+            short owner = (short) owners.indexOf(workers.get(survivor));
+            shardsOf(tables.get(survivor)).stream().forEach(shard -> dealt[shard] = owner);
+        }
+        BitSet lost = lost();
+        double total =
+                lost.stream().mapToDouble(shard -> division.shares()[shard]).sum();
+        double given = 0;
+        for (int first = 0; first < dealt.length; first += division.groupSize()) {
+            int offset = first;
+            int[] group = lost.get(first, first + division.groupSize()).stream()
+                    .map(bit -> offset + bit)
+                    .toArray();
+            if (group.length > 0) {
+                double share = Arrays.stream(group)
+                        .mapToDouble(shard -> division.shares()[shard])
+                        .sum();
+                short owner = (short) owners.indexOf(
+                        takers.get(Math.min(takers.size() - 1, (int) ((given + share / 2) / total * takers.size()))));
+                Arrays.stream(group).forEach(shard -> dealt[shard] = owner);
+                given += share;
+            }
+        }
+        return new ShardMap(asCheckpoint().shardFunction(), dealt);
+    }
 
     private BitSet shardsOf(KeptShards one) {
         return BitSet.valueOf(searched ? one.owned() : one.unmoved());

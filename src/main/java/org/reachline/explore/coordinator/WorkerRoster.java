@@ -1,22 +1,22 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.message.SearchPast;
-import org.reachline.explore.message.WaveReport;
-import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.Spill;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -88,16 +88,29 @@ final class WorkerRoster {
     }
 
     /** Makes workers join on some members' free threads, until there are {@code most} on them. */
-    void enlist(List<Assignment.Member> members, int most, Runnable then) { enlist(members, most, new WaveOrder.Join(session.plan(), encoding, spill), _ -> then.run()); }
+    void enlist(List<Assignment.Member> members, int most, Runnable then) {
+        enlist(members, most, new WaveOrder.Join(session.plan(), encoding, spill), _ -> then.run());
+    }
 
-/** Calls a worker on each of the members' threads, and gives what those hold of earlier attempts. The others can only be dismissed. */
-void muster(List<Assignment.Member> members, Consumer<Optional<Survivors>> then) {
-enlist(members, Integer.MAX_VALUE, new WaveOrder.Muster(session.plan()), status -> then.accept(Survivors.among(ready, status.notesOf(Note.Survived.class).stream().map(Note.Survived::shards).toList()))); }
+    /** Calls a worker on each of the members' threads, and gives what those hold of earlier attempts. The others can only be dismissed. */
+    void muster(List<Assignment.Member> members, Consumer<Optional<Survivors>> then) {
+        enlist(
+                members,
+                Integer.MAX_VALUE,
+                new WaveOrder.Muster(session.plan()),
+                status -> then.accept(Survivors.among(
+                        ready,
+                        status.notesOf(Note.Survived.class).stream()
+                                .map(Note.Survived::shards)
+                                .toList())));
+    }
 
-/** Names the workers since all were last dismissed. */
-SearchPast.Start start() { return new SearchPast.Start(session.attempt(), firstNumber); }
+    /** Names the workers since all were last dismissed. */
+    SearchPast.Start start() {
+        return new SearchPast.Start(session.attempt(), firstNumber);
+    }
 
-private void enlist(List<Assignment.Member> members, int most, WaveOrder call, Consumer<WaveReport> then) {
+    private void enlist(List<Assignment.Member> members, int most, WaveOrder call, Consumer<WaveReport> then) {
         Map<Peer, Integer> room = threadsOf(members);
         int present = 0;
         for (List<SearchParty> seats : List.of(ready, joining)) {
@@ -115,7 +128,8 @@ private void enlist(List<Assignment.Member> members, int most, WaveOrder call, C
         waves.send(newcomers, call, status -> {
             status.notesOf(Note.Room.class).forEach(free -> roomBytes.merge(free.node(), free.bytes(), Math::max));
             joining.removeAll(new HashSet<>(newcomers));
-            ready.addAll(newcomers); then.accept(status);
+            ready.addAll(newcomers);
+            then.accept(status);
         });
     }
 

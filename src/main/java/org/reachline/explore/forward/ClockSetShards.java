@@ -1,7 +1,8 @@
 package org.reachline.explore.forward;
 
-import java.util.BitSet;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -92,10 +93,10 @@ final class ClockSetShards implements MemoryShards {
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
 
-/** The shards of the latest repair. */
-private BitSet lost = new BitSet();
+    /** The shards of the latest repair. */
+    private BitSet lost = new BitSet();
 
-private @Nullable SetRefiring refiring;
+    private @Nullable SetRefiring refiring;
 
     /** Closing it closes the account. */
     ClockSetShards(
@@ -203,39 +204,62 @@ private @Nullable SetRefiring refiring;
         router.absorb(batch);
     }
 
-@Override public boolean canResume() { return !loaded; }
+    @Override
+    public boolean canResume() {
+        return !loaded;
+    }
 
-@Override public void resume() {
-  refiring = null;
-  threads = 1; team.resize(1);
-  if (uncounted != null) { counting.abandonEnd(); uncounted = null; }
-  unlisted.clear();
-  if (lister != null) { lister.close(); lister = null; }
-}
+    @Override
+    public void resume() {
+        refiring = null;
+        threads = 1;
+        team.resize(1);
+        if (uncounted != null) {
+            counting.abandonEnd();
+            uncounted = null;
+        }
+        unlisted.clear();
+        if (lister != null) {
+            lister.close();
+            lister = null;
+        }
+    }
 
-@Override public void beginRepair(BitSet lostShards) {
-  lost = lostShards;
-  
-  // The sums of a group may have arrived without its markings.
-  lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
-}
+    @Override
+    public void beginRepair(BitSet lostShards) {
+        lost = lostShards;
 
-@Override public void restoreLost(byte[] batch) { collectIfDue(); router.onlyFor(lost, () -> router.absorb(batch)); }
+        // The sums of a group may have arrived without its markings.
+        lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
+    }
 
-@Override public void refire(boolean complete) { refiring = complete || lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost); }
+    @Override
+    public void restoreLost(byte[] batch) {
+        collectIfDue();
+        router.onlyFor(lost, () -> router.absorb(batch));
+    }
 
-@Override public boolean settle() {
-  boolean any = refiring != null;
-  for (long work = 0; refiring != null && work < portions.work(); ) {
-    collectIfDue();
-    long done = refiring.advance();
-    work += done;
-    refiring = done == 0 ? null : refiring;
-  }
-  return any;
-}
+    @Override
+    public void refire(boolean complete) {
+        refiring = complete || lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost);
+    }
 
-@Override public boolean settled() { return refiring == null; }
+    @Override
+    public boolean settle() {
+        boolean any = refiring != null;
+        for (long work = 0; refiring != null && work < portions.work(); ) {
+            collectIfDue();
+            long done = refiring.advance();
+            work += done;
+            refiring = done == 0 ? null : refiring;
+        }
+        return any;
+    }
+
+    @Override
+    public boolean settled() {
+        return refiring == null;
+    }
 
     @Override
     public Consumer<PlacedPart> beginLoading() {
@@ -401,7 +425,9 @@ private @Nullable SetRefiring refiring;
     @Override
     public void listWhileCounting(long mostMarkings, int mostBytes) {
         long cost = store.size() * (graph.codec().hasRegions() ? LISTING_COST_IN_REGIONS : 1);
-        lister = cost > mostMarkings || counting.hidesStatesAtRest() ? null : new MarkingLister(graph.codec(), mostBytes, memory);
+        lister = cost > mostMarkings || counting.hidesStatesAtRest()
+                ? null
+                : new MarkingLister(graph.codec(), mostBytes, memory);
     }
 
     @Override

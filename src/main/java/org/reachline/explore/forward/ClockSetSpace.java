@@ -227,7 +227,10 @@ public final class ClockSetSpace implements StateSpace {
         return true;
     }
 
-@Override public boolean restoresSingleShards() { return true; }
+    @Override
+    public boolean restoresSingleShards() {
+        return true;
+    }
 
     @Override
     public int usefulThreads(long pendingWork) {

@@ -1,9 +1,9 @@
 package org.reachline.explore.forward;
 
-import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.reachline.explore.tables.MarkingStore;
@@ -41,7 +41,7 @@ final class CountingPlan {
     private boolean early;
 
     /** The groups whose sums are from an interrupted count at the end. Their standstills have been sighted. */
-private final BitSet countedAtEnd = new BitSet();
+    private final BitSet countedAtEnd = new BitSet();
 
     private long repeatedWords;
     private long followedWords;
@@ -88,17 +88,28 @@ private final BitSet countedAtEnd = new BitSet();
 
     /** Markings are leaving a group. */
     void forget(int group) {
-        census.forget(group); countedAtEnd.clear(group); skipped[group] = false;
+        census.forget(group);
+        countedAtEnd.clear(group);
+        skipped[group] = false;
     }
 
-/** The count at the end is interrupted. The groups that it has finished stay counted for as long as they stay here, and gain no states. */
-void abandonEnd() { for (int group = 0; group < skipped.length; group++) {
-if (!skipped[group] && isComplete(group)) { countedAtEnd.set(group); } else if (!skipped[group]) { census.forget(group); } } }
+    /** The count at the end is interrupted. The groups that it has finished stay counted for as long as they stay here, and gain no states. */
+    void abandonEnd() {
+        for (int group = 0; group < skipped.length; group++) {
+            if (!skipped[group] && isComplete(group)) {
+                countedAtEnd.set(group);
+            } else if (!skipped[group]) {
+                census.forget(group);
+            }
+        }
+    }
 
-/** Whether the count at the end will pass over a group that may have states at rest. */
-boolean hidesStatesAtRest() { return !countedAtEnd.isEmpty(); }
+    /** Whether the count at the end will pass over a group that may have states at rest. */
+    boolean hidesStatesAtRest() {
+        return !countedAtEnd.isEmpty();
+    }
 
-/** Leaves all that is not yet counted to the end. */
+    /** Leaves all that is not yet counted to the end. */
     void giveUp() {
         early = false;
     }

@@ -1,10 +1,10 @@
 package org.reachline.explore.forward;
 
-import java.util.BitSet;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -67,8 +67,8 @@ final class Router implements ClockSets.Roots {
     private OwnedShards owners = OwnedShards.NONE;
     private @Nullable SliceTree slices;
 
-/** If there is such a set, the only shards whose states it takes. */
-private @Nullable BitSet wanted;
+    /** If there is such a set, the only shards whose states it takes. */
+    private @Nullable BitSet wanted;
 
     Router(SetGraph graph, MarkingStore store, CountingPlan counting, int batchBytes, MemoryAccount memory) {
         this.store = store;
@@ -102,10 +102,14 @@ private @Nullable BitSet wanted;
         slices = tree;
     }
 
-/** Routes some states, and drops those of all but some shards. */
-void onlyFor(BitSet shards, Runnable routing) { wanted = shards; routing.run(); wanted = null; }
+    /** Routes some states, and drops those of all but some shards. */
+    void onlyFor(BitSet shards, Runnable routing) {
+        wanted = shards;
+        routing.run();
+        wanted = null;
+    }
 
-/** Takes the images of some moves. */
+    /** Takes the images of some moves. */
     void route(StateSets from, Moves moves) {
         offers.markings = moves.targets;
         store.grouping.findHashes(moves);
@@ -143,8 +147,11 @@ void onlyFor(BitSet shards, Runnable routing) { wanted = shards; routing.run(); 
     /** A piece's sums hold only while all its shards stay together. */
     private void absorb(TablePiece piece) {
         int taken = piece.shards() & wantedOf(piece.group());
-if (taken == 0) { return; }
-int owner = owners.soleOwner(piece.group(), piece.shards()); if (taken != piece.shards() || owner == OwnedShards.SEVERAL || (owner == owners.self && slices != null)) {
+        if (taken == 0) {
+            return;
+        }
+        int owner = owners.soleOwner(piece.group(), piece.shards());
+        if (taken != piece.shards() || owner == OwnedShards.SEVERAL || (owner == owners.self && slices != null)) {
             routeAll(piece.markings());
         } else if (owner != owners.self) {
             foreignPieces.add(piece);
@@ -160,13 +167,16 @@ int owner = owners.soleOwner(piece.group(), piece.shards()); if (taken != piece.
     }
 
     /** Returns the shards of a group whose states it takes, as bits. */
-private int wantedOf(int group) {
-  if (wanted == null) { return -1; }
-  long[] bits = wanted.get(group * ShardFunction.SHARDS_PER_GROUP, (group + 1) * ShardFunction.SHARDS_PER_GROUP).toLongArray();
-  return bits.length == 0 ? 0 : (int) bits[0];
-}
+    private int wantedOf(int group) {
+        if (wanted == null) {
+            return -1;
+        }
+        long[] bits = wanted.get(group * ShardFunction.SHARDS_PER_GROUP, (group + 1) * ShardFunction.SHARDS_PER_GROUP)
+                .toLongArray();
+        return bits.length == 0 ? 0 : (int) bits[0];
+    }
 
-private void routeAll(byte[] batch) {
+    private void routeAll(byte[] batch) {
         BatchReader reader = readers.open(batch);
         offers.markings = arrived.markings;
         while (reader.hasMore()) {
@@ -243,8 +253,11 @@ private void routeAll(byte[] batch) {
     private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
         long hash = codec.hash(offers.markings, at);
         int shard = ShardFunction.shardOf(clockHash, hash);
-        if (wanted != null && !wanted.get(shard)) { return; }
-int owner = ownerOf(at, shard); if (owner != owners.self) {
+        if (wanted != null && !wanted.get(shard)) {
+            return;
+        }
+        int owner = ownerOf(at, shard);
+        if (owner != owners.self) {
             if (ClockSets.isInterned(pending)) {
                 outbox.add(owner, offers.markings, at, visited, pending, MailLabels.of(store, shard));
             } else {

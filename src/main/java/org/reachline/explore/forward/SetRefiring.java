@@ -1,12 +1,13 @@
 package org.reachline.explore.forward;
 
-import org.reachline.states.symbolic.SetGraph;
-import org.reachline.explore.tables.MarkingStore;
-import org.reachline.explore.tables.VisitedCursor;
 import java.util.BitSet;
+import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.tables.VisitedCursor;
 import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
+
 /**
  * One owner's pass over its visited sets in a {@link org.reachline.explore.shard.ShardRepair}. It counts nothing. Images are the costly part, so
  * it finds only those of the moves whose targets may be lost. Used by the owner's thread.
@@ -17,17 +18,20 @@ final class SetRefiring {
     private final Expander expander;
     private final Router router;
     private final BitSet lost;
-private final VisitedCursor cursor;
+    private final VisitedCursor cursor;
     private final boolean[] hasLostShards = new boolean[ShardFunction.GROUPS];
 
-    
     SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost) {
         graph = expander.graph;
         this.store = store;
         this.expander = expander;
-        this.router = router; this.lost = lost;
+        this.router = router;
+        this.lost = lost;
         lost.stream().forEach(shard -> hasLostShards[ShardFunction.groupOf(shard)] = true);
-        cursor = new VisitedCursor(store, group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP) < (group + 1) * ShardFunction.SHARDS_PER_GROUP);
+        cursor = new VisitedCursor(
+                store,
+                group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP)
+                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP);
     }
 
     /** Fires the steps of a few markings, and returns the work. That is 0 if none was left. */
@@ -38,7 +42,7 @@ private final VisitedCursor cursor;
         if (sources.size == 0) {
             return 0;
         }
-        long before = graph.sets().diagrams().work();
+        long before = graph.sets().store().work();
         graph.findMoves(sources, moves);
         // A home can be found only for a marking that is reachable, which only the image tells.
         if (!store.grouping.isByHomes()) {
@@ -46,6 +50,6 @@ private final VisitedCursor cursor;
         }
         graph.findImages(sources, moves);
         router.onlyFor(lost, () -> router.route(sources, moves));
-        return expander.adapt(sources.size, graph.sets().diagrams().work() - before);
+        return expander.adapt(sources.size, graph.sets().store().work() - before);
     }
 }

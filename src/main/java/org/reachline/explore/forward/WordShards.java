@@ -1,7 +1,7 @@
 package org.reachline.explore.forward;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -57,10 +57,10 @@ final class WordShards implements MemoryShards {
     private @Nullable ClockSetShards sets;
     private long untakenWork;
 
-/** The shards of the latest repair. */
-private BitSet lost = new BitSet();
+    /** The shards of the latest repair. */
+    private BitSet lost = new BitSet();
 
-private WordExpander.@Nullable Refiring refiring;
+    private WordExpander.@Nullable Refiring refiring;
 
     /** Closing it closes the account. */
     WordShards(
@@ -142,23 +142,46 @@ private WordExpander.@Nullable Refiring refiring;
         post.absorb(batch);
     }
 
-@Override public boolean canResume() { return sets == null; }
+    @Override
+    public boolean canResume() {
+        return sets == null;
+    }
 
-@Override public void resume() { refiring = null; post.abandonSnapshot(); survey.abandon(); }
+    @Override
+    public void resume() {
+        refiring = null;
+        post.abandonSnapshot();
+        survey.abandon();
+    }
 
-@Override public void beginRepair(BitSet lostShards) { lost = lostShards; }
+    @Override
+    public void beginRepair(BitSet lostShards) {
+        lost = lostShards;
+    }
 
-@Override public void restoreLost(byte[] batch) { post.absorbOnly(lost, batch); }
+    @Override
+    public void restoreLost(byte[] batch) {
+        post.absorbOnly(lost, batch);
+    }
 
-@Override public void refire(boolean complete) { refiring = expander.new Refiring(complete ? new BitSet() : lost); }
+    @Override
+    public void refire(boolean complete) {
+        refiring = expander.new Refiring(complete ? new BitSet() : lost);
+    }
 
-@Override public boolean settle() {
-  long work = 0;
-  while (refiring != null && !refiring.isDone() && work < portion) { work += refiring.advance(PART_OF_PORTION * portion) + homes.takeWork(); }
-  return work > 0;
-}
+    @Override
+    public boolean settle() {
+        long work = 0;
+        while (refiring != null && !refiring.isDone() && work < portion) {
+            work += refiring.advance(PART_OF_PORTION * portion) + homes.takeWork();
+        }
+        return work > 0;
+    }
 
-@Override public boolean settled() { return refiring == null || refiring.isDone(); }
+    @Override
+    public boolean settled() {
+        return refiring == null || refiring.isDone();
+    }
 
     @Override
     public boolean expand() {

@@ -74,9 +74,14 @@ final class WordSurvey implements AutoCloseable {
     }
 
     /** Forgets how far it has come, and its diagrams. */
-void abandon() { close(); lister = null; seen = 0; listed = 0; }
+    void abandon() {
+        close();
+        lister = null;
+        seen = 0;
+        listed = 0;
+    }
 
-/** Gives each marking with its set to shards that have none. */
+    /** Gives each marking with its set to shards that have none. */
     void giveAll(ClockSetShards shards) {
         WordSets theirs = new WordSets(shards.graph.sets(), memory);
         for (int number = store.after(0); number != 0; number = store.after(number)) {

@@ -82,9 +82,11 @@ public abstract class Actor {
     }
 
     /** Makes the driver call {@link #doWork} soon. */
-protected final void wake() { wake.run(); }
+    protected final void wake() {
+        wake.run();
+    }
 
-/** Continues on the actor's own thread once a future completes. */
+    /** Continues on the actor's own thread once a future completes. */
     @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes are handled.
     public final <T> void await(CompletableFuture<T> future, Consumer<T> onValue, Consumer<Throwable> onError) {
         future.whenComplete((value, error) -> execute(() -> {

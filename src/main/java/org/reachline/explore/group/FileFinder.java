@@ -89,8 +89,10 @@ public final class FileFinder {
         }
 
         void advance() {
-            dueNanos.keySet().stream().filter(holder -> !isUp(holder) && patience.nanosFor(holder) < 0).forEach(givenUp::add);
-dueNanos.keySet().removeIf(holder -> givenUp.contains(holder) && !isUp(holder));
+            dueNanos.keySet().stream()
+                    .filter(holder -> !isUp(holder) && patience.nanosFor(holder) < 0)
+                    .forEach(givenUp::add);
+            dueNanos.keySet().removeIf(holder -> givenUp.contains(holder) && !isUp(holder));
             if (dueNanos.isEmpty()) {
                 end(onLost);
                 return;
@@ -117,7 +119,8 @@ dueNanos.keySet().removeIf(holder -> givenUp.contains(holder) && !isUp(holder));
                     _ -> {
                         asked.remove(holder);
                         dueNanos.replace(holder, session.nanoTime() + RETRY_NANOS);
-                        if (askedNanos - silentSinceNanos.computeIfAbsent(holder, _ -> askedNanos) > patience.nanosFor(holder)) {
+                        if (askedNanos - silentSinceNanos.computeIfAbsent(holder, _ -> askedNanos)
+                                > patience.nanosFor(holder)) {
                             givenUp.add(holder);
                         }
                     });

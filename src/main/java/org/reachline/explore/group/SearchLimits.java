@@ -17,7 +17,8 @@ import org.reachline.model.task.TraceAllowance;
  * @param traceMillis the least {@link TraceAllowance}
  */
 public record SearchLimits(
-        long creditBytes, long resendBytes,
+        long creditBytes,
+        long resendBytes,
         int mostDirectOwners,
         int mostMachinesInRounds,
         long aloneNanos,

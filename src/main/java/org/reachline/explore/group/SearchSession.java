@@ -24,7 +24,7 @@ public final class SearchSession {
 
     private volatile boolean interrupted;
 
-/** Messages for actors on this node go to {@code neighbours}. */
+    /** Messages for actors on this node go to {@code neighbours}. */
     public SearchSession(
             SearchEnvironment environment, String run, long attempt, Plan plan, Consumer<Envelope> neighbours) {
         this.environment = environment;
@@ -66,11 +66,15 @@ public final class SearchSession {
     }
 
     /** Notes that a fault is ending the attempt, so that its workers should keep their tables for the next. */
-public void noteInterrupted() { interrupted = true; }
+    public void noteInterrupted() {
+        interrupted = true;
+    }
 
-public boolean isInterrupted() { return interrupted; }
+    public boolean isInterrupted() {
+        return interrupted;
+    }
 
-/** Notes how much a worker has on disk, and returns how much all on this node have. */
+    /** Notes how much a worker has on disk, and returns how much all on this node have. */
     public long noteSpilled(SearchParty worker, long bytes) {
         spilledBytes.put(worker, bytes);
         return spilledBytes.sum();

@@ -12,8 +12,20 @@ package org.reachline.explore.message;
  * @param unmoved those of them that it already had when the epoch began, and under the same function
  * @param busyNanos how long it has worked in that epoch
  */
-public record KeptShards(int worker, SearchPast past, byte[] encoding, byte[] function, int epoch, int index, boolean searched, long[] owned, long[] unmoved,
-        BatchCounts batches, long states, long pendingWork, long busyNanos) {
+public record KeptShards(
+        int worker,
+        SearchPast past,
+        byte[] encoding,
+        byte[] function,
+        int epoch,
+        int index,
+        boolean searched,
+        long[] owned,
+        long[] unmoved,
+        BatchCounts batches,
+        long states,
+        long pendingWork,
+        long busyNanos) {
     /**
      * The batches of that epoch, by the index of the owner at the other end.
      *

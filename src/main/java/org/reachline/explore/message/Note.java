@@ -18,9 +18,9 @@ public sealed interface Note {
     record Room(Peer node, long bytes) implements Note {}
 
     /** A worker has tables from an earlier attempt. */
-record Survived(KeptShards shards) implements Note {}
+    record Survived(KeptShards shards) implements Note {}
 
-/** A goal was met. */
+    /** A goal was met. */
     record Sighted(Sighting sighting) implements Note {}
 
     /** A worker's sample, and for how long it was busy with the work that the sample stands for. */
@@ -53,9 +53,9 @@ record Survived(KeptShards shards) implements Note {}
     record Lost(String file, List<Peer> silent) implements Note {}
 
     /** A file could not be read in a repair, which can do without its checkpoint. */
-record Unread() implements Note {}
+    record Unread() implements Note {}
 
-/** A part of the kept graph could not be read. */
+    /** A part of the kept graph could not be read. */
     record PartLost() implements Note {}
 
     /** All the markings that a worker owns. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.reachline.platform.transport.Peer;
+
 /**
  * How long the readers of a checkpoint wait for a node that does not answer.
  *

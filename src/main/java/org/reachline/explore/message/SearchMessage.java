@@ -98,6 +98,6 @@ public sealed interface SearchMessage {
     /** Tells a party on this node to end at once. */
     record Stop() implements SearchMessage {}
 
-/** Tells a worker on this node to end after the work at hand, and to leave its tables for the next attempt. */
-record Park() implements SearchMessage {}
+    /** Tells a worker on this node to end after the work at hand, and to leave its tables for the next attempt. */
+    record Park() implements SearchMessage {}
 }

@@ -14,42 +14,46 @@ public sealed interface WaveOrder {
     record Join(Plan plan, byte[] encoding, @Nullable Spill spill) implements WaveOrder {}
 
     /** Creates the worker, which takes over tables that an earlier attempt has left on its node, if there are any, and tells of them. */
-record Muster(Plan plan) implements WaveOrder {}
+    record Muster(Plan plan) implements WaveOrder {}
 
-/**
- * Begins an epoch, at a consistent cut. The worker holds, and hands over the shards that it loses.
- *
- * @param owners the workers by their index in the map
- */
-record Assign(int epoch, List<SearchParty> owners, ShardMap map, SearchPast past) implements WaveOrder {
-  public Assign(int epoch, List<SearchParty> owners, ShardMap map) { this(epoch, owners, map, SearchPast.NONE); }
+    /**
+     * Begins an epoch, at a consistent cut. The worker holds, and hands over the shards that it loses.
+     *
+     * @param owners the workers by their index in the map
+     */
+    record Assign(int epoch, List<SearchParty> owners, ShardMap map, SearchPast past) implements WaveOrder {
+        public Assign(int epoch, List<SearchParty> owners, ShardMap map) {
+            this(epoch, owners, map, SearchPast.NONE);
+        }
 
-  public Assign after(SearchPast known) { return new Assign(epoch, owners, map, known); }
-}
+        public Assign after(SearchPast known) {
+            return new Assign(epoch, owners, map, known);
+        }
+    }
 
-/**
- * Makes the workers that have kept their tables finish the exchange of their last epoch. Each sends again the batches that may not have arrived,
- * and then what is outgoing. What is bound for other owners is dropped.
- *
- * @param indexes the index that each survivor had in that epoch
- * @param mostMissing for each survivor, the most of its batches that another one lacks
- */
-record Flush(List<SearchParty> survivors, int[] indexes, int[] mostMissing) implements WaveOrder {}
+    /**
+     * Makes the workers that have kept their tables finish the exchange of their last epoch. Each sends again the batches that may not have arrived,
+     * and then what is outgoing. What is bound for other owners is dropped.
+     *
+     * @param indexes the index that each survivor had in that epoch
+     * @param mostMissing for each survivor, the most of its batches that another one lacks
+     */
+    record Flush(List<SearchParty> survivors, int[] indexes, int[] mostMissing) implements WaveOrder {}
 
-/**
- * Begins an epoch in which some shards are made again, as {@link org.reachline.explore.shard.ShardRepair} says. A worker already has the other
- * shards that it is assigned, and drops all states besides.
- *
- * @param lost as {@link java.util.BitSet#toLongArray()} gives them
- */
-record Repair(Assign assignment, long[] lost) implements WaveOrder {}
+    /**
+     * Begins an epoch in which some shards are made again, as {@link org.reachline.explore.shard.ShardRepair} says. A worker already has the other
+     * shards that it is assigned, and drops all states besides.
+     *
+     * @param lost as {@link java.util.BitSet#toLongArray()} gives them
+     */
+    record Repair(Assign assignment, long[] lost) implements WaveOrder {}
 
-/**
- * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
- *
- * @param complete whether those shards are known to lack no state, so that only the counts may need repair
- */
-record Refire(boolean complete) implements WaveOrder {}
+    /**
+     * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
+     *
+     * @param complete whether those shards are known to lack no state, so that only the counts may need repair
+     */
+    record Refire(boolean complete) implements WaveOrder {}
 
     /** Makes the first owner add the task's entry states. */
     record Begin() implements WaveOrder {}

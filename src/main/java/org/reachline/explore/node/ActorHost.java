@@ -1,16 +1,15 @@
 package org.reachline.explore.node;
 
-import java.util.function.LongPredicate;
-import org.reachline.explore.worker.WorkerThread;
-import java.util.Optional;
-import java.util.Deque;
-import java.util.TreeMap;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
@@ -28,7 +27,7 @@ import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
-
+import org.reachline.explore.worker.WorkerThread;
 import org.reachline.platform.memory.JobBudget;
 import org.reachline.platform.transport.Peer;
 
@@ -45,11 +44,11 @@ public final class ActorHost {
     private final LinkedHashMap<String, Long> endedAttempts = new LinkedHashMap<>();
 
     /** By run: the threads of an ended attempt that may still have its tables.  It is changed only under the lock. */
-private final Map<String, Parked> parked = new ConcurrentHashMap<>();
+    private final Map<String, Parked> parked = new ConcurrentHashMap<>();
 
-private record Parked(long attempt, Deque<WorkerThread> threads) {}
+    private record Parked(long attempt, Deque<WorkerThread> threads) {}
 
-public ActorHost(SearchEnvironment environment) {
+    public ActorHost(SearchEnvironment environment) {
         this.environment = environment;
     }
 
@@ -67,7 +66,8 @@ public ActorHost(SearchEnvironment environment) {
         if (attempt == null) {
             throw new InterruptedAttemptException("a later attempt has begun");
         }
-        Coordinator coordinator = new Coordinator(attempt.session, assignment, checkpoints, attempt.idle); spawnCoordinator(attempt, coordinator);
+        Coordinator coordinator = new Coordinator(attempt.session, assignment, checkpoints, attempt.idle);
+        spawnCoordinator(attempt, coordinator);
         return coordinator.exploration();
     }
 
@@ -82,12 +82,18 @@ public ActorHost(SearchEnvironment environment) {
     /** Hands a message to its actor, or drops it. */
     public void deliver(Envelope envelope) {
         if (envelope.message() instanceof SearchMessage.Wave wave) {
-if (wave.order() instanceof WaveOrder.Muster(Plan plan)) { join(envelope, plan, true); }
-else {
-if (wave.order() instanceof WaveOrder.Join join) { join(envelope, join.plan(), false); }
-// The muster is over, so nobody will come for what is left.
-if (parked.containsKey(envelope.run())) { freeParked(envelope.run(), attempt -> attempt < envelope.attempt()); }
-} }
+            if (wave.order() instanceof WaveOrder.Muster(Plan plan)) {
+                join(envelope, plan, true);
+            } else {
+                if (wave.order() instanceof WaveOrder.Join join) {
+                    join(envelope, join.plan(), false);
+                }
+                // The muster is over, so nobody will come for what is left.
+                if (parked.containsKey(envelope.run())) {
+                    freeParked(envelope.run(), attempt -> attempt < envelope.attempt());
+                }
+            }
+        }
         Attempt attempt = running.get(envelope.run());
         if (attempt != null && attempt.session.attempt() == envelope.attempt()) {
             Actor actor = attempt.actors.get(envelope.to());
@@ -100,39 +106,54 @@ if (parked.containsKey(envelope.run())) { freeParked(envelope.run(), attempt -> 
     }
 
     /** Ends a run's attempts up to this one, and frees the tables of this one. */
-public synchronized void abort(String run, long lastAttempt) {
-  fence(run, lastAttempt).ifPresent(attempt -> attempt.threads.values().forEach(WorkerThread::stop));
-  freeParked(run, attempt -> attempt == lastAttempt);
-}
+    public synchronized void abort(String run, long lastAttempt) {
+        fence(run, lastAttempt).ifPresent(attempt -> attempt.threads.values().forEach(WorkerThread::stop));
+        freeParked(run, attempt -> attempt == lastAttempt);
+    }
 
-/** Ends a run's attempts up to this one, and keeps their tables for a short while. */
-public synchronized void interrupt(String run, long lastAttempt) {
-  Optional.ofNullable(running.get(run)).filter(attempt -> attempt.session.attempt() <= lastAttempt).ifPresent(attempt -> attempt.session.noteInterrupted());
-  fence(run, lastAttempt).ifPresent(attempt -> {
-    Deque<WorkerThread> threads = Optional.ofNullable(parked.remove(run)).map(Parked::threads).orElseGet(ArrayDeque::new);
-    attempt.threads.values().stream().filter(WorkerThread::park).forEach(threads::addFirst);
-    if (!threads.isEmpty()) { parked.put(run, new Parked(attempt.session.attempt(), threads)); }
-  });
-}
+    /** Ends a run's attempts up to this one, and keeps their tables for a short while. */
+    public synchronized void interrupt(String run, long lastAttempt) {
+        Optional.ofNullable(running.get(run))
+                .filter(attempt -> attempt.session.attempt() <= lastAttempt)
+                .ifPresent(attempt -> attempt.session.noteInterrupted());
+        fence(run, lastAttempt).ifPresent(attempt -> {
+            Deque<WorkerThread> threads =
+                    Optional.ofNullable(parked.remove(run)).map(Parked::threads).orElseGet(ArrayDeque::new);
+            attempt.threads.values().stream().filter(WorkerThread::park).forEach(threads::addFirst);
+            if (!threads.isEmpty()) {
+                parked.put(run, new Parked(attempt.session.attempt(), threads));
+            }
+        });
+    }
 
-/** Frees the tables that a run's ended attempts have left. */
-public void discard(String run) { freeParked(run, _ -> true); }
+    /** Frees the tables that a run's ended attempts have left. */
+    public void discard(String run) {
+        freeParked(run, _ -> true);
+    }
 
-private synchronized void freeParked(String run, LongPredicate ofAttempt) {
-  Parked left = parked.get(run);
-  if (left != null && ofAttempt.test(left.attempt())) { parked.remove(run); left.threads().forEach(WorkerThread::stop); }
-}
+    private synchronized void freeParked(String run, LongPredicate ofAttempt) {
+        Parked left = parked.get(run);
+        if (left != null && ofAttempt.test(left.attempt())) {
+            parked.remove(run);
+            left.threads().forEach(WorkerThread::stop);
+        }
+    }
 
-/** Keeps all messages from a run's attempts up to this one. Returns the one that was running, whose workers are yet to be ended. */
-private Optional<Attempt> fence(String run, long lastAttempt) {
-  endedAttempts.merge(run, lastAttempt, Math::max);
-  if (endedAttempts.size() > REMEMBERED_RUNS) { endedAttempts.pollFirstEntry(); }
-  Attempt attempt = running.get(run);
-  if (attempt == null || attempt.session.attempt() > lastAttempt) { return Optional.empty(); }
-  running.remove(run);
-  Optional.ofNullable(attempt.actors.get(SearchParty.COORDINATOR)).ifPresent(coordinator -> coordinator.post(new SearchMessage.Stop()));
-  return Optional.of(attempt);
-}
+    /** Keeps all messages from a run's attempts up to this one. Returns the one that was running, whose workers are yet to be ended. */
+    private Optional<Attempt> fence(String run, long lastAttempt) {
+        endedAttempts.merge(run, lastAttempt, Math::max);
+        if (endedAttempts.size() > REMEMBERED_RUNS) {
+            endedAttempts.pollFirstEntry();
+        }
+        Attempt attempt = running.get(run);
+        if (attempt == null || attempt.session.attempt() > lastAttempt) {
+            return Optional.empty();
+        }
+        running.remove(run);
+        Optional.ofNullable(attempt.actors.get(SearchParty.COORDINATOR))
+                .ifPresent(coordinator -> coordinator.post(new SearchMessage.Stop()));
+        return Optional.of(attempt);
+    }
 
     boolean busy() {
         return running.values().stream()
@@ -140,30 +161,47 @@ private Optional<Attempt> fence(String run, long lastAttempt) {
     }
 
     public synchronized void abortAll() {
-        running.forEach((run, attempt) -> abort(run, attempt.session.attempt())); parked.keySet().forEach(this::discard); }
+        running.forEach((run, attempt) -> abort(run, attempt.session.attempt()));
+        parked.keySet().forEach(this::discard);
+    }
 
-private synchronized void join(Envelope envelope, Plan plan, boolean takesTables) {
-  String run = envelope.run(); int number = envelope.to();
-  Attempt attempt = admit(run, envelope.attempt(), plan);
-  if (attempt == null || attempt.actors.containsKey(number)) { return; }
-  Parked left = takesTables ? parked.get(run) : null;
-  while (left != null && !left.threads().isEmpty()) { if (seat(attempt, number, left.threads().remove())) { return; } }
-  WorkerThread thread = new WorkerThread(environment);
-  seat(attempt, number, thread);
-  environment.spawn("worker-" + number, thread, JobBudget.ofTask(plan.task()), () -> forget(run, thread));
-}
+    private synchronized void join(Envelope envelope, Plan plan, boolean takesTables) {
+        String run = envelope.run();
+        int number = envelope.to();
+        Attempt attempt = admit(run, envelope.attempt(), plan);
+        if (attempt == null || attempt.actors.containsKey(number)) {
+            return;
+        }
+        Parked left = takesTables ? parked.get(run) : null;
+        while (left != null && !left.threads().isEmpty()) {
+            if (seat(attempt, number, left.threads().remove())) {
+                return;
+            }
+        }
+        WorkerThread thread = new WorkerThread(environment);
+        seat(attempt, number, thread);
+        environment.spawn("worker-" + number, thread, JobBudget.ofTask(plan.task()), () -> forget(run, thread));
+    }
 
-/** Returns false if the thread has ended. */
-private boolean seat(Attempt attempt, int number, WorkerThread thread) {
-  Optional<Actor> worker = thread.add(attempt.session, number, () -> ended(attempt, number));
-  worker.ifPresent(actor -> { attempt.actors.put(number, actor); attempt.threads.put(number, thread); });
-  return worker.isPresent();
-}
+    /** Returns false if the thread has ended. */
+    private boolean seat(Attempt attempt, int number, WorkerThread thread) {
+        Optional<Actor> worker = thread.add(attempt.session, number, () -> ended(attempt, number));
+        worker.ifPresent(actor -> {
+            attempt.actors.put(number, actor);
+            attempt.threads.put(number, thread);
+        });
+        return worker.isPresent();
+    }
 
-private synchronized void forget(String run, WorkerThread thread) {
-  Parked left = parked.get(run);
-  if (left != null) { left.threads().remove(thread); if (left.threads().isEmpty()) { parked.remove(run); } }
-}
+    private synchronized void forget(String run, WorkerThread thread) {
+        Parked left = parked.get(run);
+        if (left != null) {
+            left.threads().remove(thread);
+            if (left.threads().isEmpty()) {
+                parked.remove(run);
+            }
+        }
+    }
 
     /** Returns an attempt, new or running, or null if it is over. */
     private @Nullable Attempt admit(String run, long number, Plan plan) {
@@ -176,14 +214,25 @@ private synchronized void forget(String run, WorkerThread thread) {
     }
 
     private void spawnCoordinator(Attempt attempt, Actor actor) {
-attempt.actors.put(SearchParty.COORDINATOR, actor);
-environment.spawn("coordinator", actor, JobBudget.ofTask(attempt.session.plan().task()), () -> ended(attempt, SearchParty.COORDINATOR)); }
+        attempt.actors.put(SearchParty.COORDINATOR, actor);
+        environment.spawn(
+                "coordinator",
+                actor,
+                JobBudget.ofTask(attempt.session.plan().task()),
+                () -> ended(attempt, SearchParty.COORDINATOR));
+    }
 
     /** A node whose workers have left may be asked to join again, so only the coordinator's end is the attempt's. */
-    private void ended(Attempt attempt, int number) { String run = attempt.session.run();
-synchronized (this) { attempt.actors.remove(number); attempt.threads.remove(number);
-if (number == SearchParty.COORDINATOR && attempt.session.isInterrupted()) { interrupt(run, attempt.session.attempt()); }
-else if (number == SearchParty.COORDINATOR) { abort(run, attempt.session.attempt()); }
+    private void ended(Attempt attempt, int number) {
+        String run = attempt.session.run();
+        synchronized (this) {
+            attempt.actors.remove(number);
+            attempt.threads.remove(number);
+            if (number == SearchParty.COORDINATOR && attempt.session.isInterrupted()) {
+                interrupt(run, attempt.session.attempt());
+            } else if (number == SearchParty.COORDINATOR) {
+                abort(run, attempt.session.attempt());
+            }
             if (!attempt.actors.isEmpty()) {
                 return;
             }
@@ -195,11 +244,11 @@ else if (number == SearchParty.COORDINATOR) { abort(run, attempt.session.attempt
     private static final class Attempt {
         private final SearchSession session;
         private final Map<Integer, Actor> actors = new ConcurrentHashMap<>();
-        
-/** Those of its workers, by their numbers. Guarded by the host. */
-private final Map<Integer, WorkerThread> threads = new TreeMap<>();
 
-private final CompletableFuture<Void> idle = new CompletableFuture<>();
+        /** Those of its workers, by their numbers. Guarded by the host. */
+        private final Map<Integer, WorkerThread> threads = new TreeMap<>();
+
+        private final CompletableFuture<Void> idle = new CompletableFuture<>();
 
         Attempt(SearchSession session) {
             this.session = session;

@@ -110,16 +110,19 @@ public final class NodeExplorer implements AutoCloseable {
     }
 
     /** Does the same, but keeps their tables for a short while, so that the next attempt can go on with them. */
-public void interrupt(String run, long attempt) { host.interrupt(run, attempt); }
+    public void interrupt(String run, long attempt) {
+        host.interrupt(run, attempt);
+    }
 
-/** Returns the runs that have files on this node, or throws {@link java.io.UncheckedIOException}. */
+    /** Returns the runs that have files on this node, or throws {@link java.io.UncheckedIOException}. */
     public Set<String> storedRuns() {
         return folders.runs();
     }
 
     /** Deletes this node's files of a run that will not be resumed. */
     public void discard(String run) {
-        host.discard(run); disk.execute(() -> folders.discard(run));
+        host.discard(run);
+        disk.execute(() -> folders.discard(run));
     }
 
     /** Tells whether a coordinator or a worker is at work here. */

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * <p>A file is a format version, a CRC-32C of its run, name and content, and the content.
  */
 final class RunFolders {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final long FULL_BELOW_BYTES = 16 << 20;
     private static final Pattern NAME = Pattern.compile("[\\w-]{1,200}");

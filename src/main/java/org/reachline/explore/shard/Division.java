@@ -1,6 +1,7 @@
 package org.reachline.explore.shard;
 
 import java.util.Arrays;
+
 /**
  * A way to divide the markings into shards, and how the recent work would have been spread under it.
  *
@@ -10,8 +11,13 @@ import java.util.Arrays;
  */
 public record Division(byte[] function, double[] shares, int groupSize) {
     public Division(byte[] function, double[] shares) {
-        this(function, shares, 1); }
+        this(function, shares, 1);
+    }
 
-/** Returns that in which all shards have the same share. */
-public static Division even(byte[] function) { double[] shares = new double[ShardMap.SHARDS]; Arrays.fill(shares, 1.0 / ShardMap.SHARDS); return new Division(function, shares); }
+    /** Returns that in which all shards have the same share. */
+    public static Division even(byte[] function) {
+        double[] shares = new double[ShardMap.SHARDS];
+        Arrays.fill(shares, 1.0 / ShardMap.SHARDS);
+        return new Division(function, shares);
+    }
 }

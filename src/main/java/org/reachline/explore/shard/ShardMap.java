@@ -1,7 +1,7 @@
 package org.reachline.explore.shard;
 
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Who owns which states. The arrays are never changed.
@@ -24,11 +24,15 @@ public record ShardMap(byte[] function, short[] owners) {
     }
 
     /** Returns the shards of the owner with an index. */
-public BitSet shardsOf(int owner) { BitSet shards = new BitSet(SHARDS);
-for (int shard = 0; shard < owners.length; shard++) { shards.set(shard, owners[shard] == owner); }
-return shards; }
+    public BitSet shardsOf(int owner) {
+        BitSet shards = new BitSet(SHARDS);
+        for (int shard = 0; shard < owners.length; shard++) {
+            shards.set(shard, owners[shard] == owner);
+        }
+        return shards;
+    }
 
-/** Returns the map that deals the shards out evenly. */
+    /** Returns the map that deals the shards out evenly. */
     public static ShardMap even(byte[] function, int ownerCount) {
         short[] owners = new short[SHARDS];
         for (int shard = 0; shard < SHARDS; shard++) {

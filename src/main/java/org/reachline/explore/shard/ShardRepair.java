@@ -1,6 +1,7 @@
 package org.reachline.explore.shard;
 
 import java.util.BitSet;
+
 /**
  * Makes lost shards again from the states that their neighbours still hold. Used by the owner's thread.
  *
@@ -24,15 +25,17 @@ public interface ShardRepair {
     void beginRepair(BitSet lost);
 
     /**
- * Takes from a batch of a checkpoint just the states of the lost shards, before any owner refires. All other shards must hold at least what
- * they held in that checkpoint. See {@link StateSpace#restoresSingleShards}.
- */
-default void restoreLost(byte[] batch) { throw new UnsupportedOperationException("these shards are restored only all together"); }
+     * Takes from a batch of a checkpoint just the states of the lost shards, before any owner refires. All other shards must hold at least what
+     * they held in that checkpoint. See {@link StateSpace#restoresSingleShards}.
+     */
+    default void restoreLost(byte[] batch) {
+        throw new UnsupportedOperationException("these shards are restored only all together");
+    }
 
-/** Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
+    /** Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
      * When they have settled after that too, each owner's counts are those of the states that it holds.
- *
- * @param complete whether the lost shards have all their states back, so that no successor need be sent
- */
-void refire(boolean complete);
+     *
+     * @param complete whether the lost shards have all their states back, so that no successor need be sent
+     */
+    void refire(boolean complete);
 }

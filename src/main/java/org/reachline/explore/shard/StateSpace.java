@@ -97,9 +97,11 @@ public interface StateSpace {
     }
 
     /** Whether its shards can {@link ShardRepair#restoreLost}. */
-default boolean restoresSingleShards() { return false; }
+    default boolean restoresSingleShards() {
+        return false;
+    }
 
-/** Whether its shards can {@link ShardCounter#turnBackward}. */
+    /** Whether its shards can {@link ShardCounter#turnBackward}. */
     default boolean searchesBackward() {
         return false;
     }

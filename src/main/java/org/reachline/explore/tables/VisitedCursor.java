@@ -1,12 +1,14 @@
 package org.reachline.explore.tables;
 
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.reachline.states.symbolic.KeyTable;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import org.reachline.states.symbolic.StateSets;
-import java.util.List;
-import static org.reachline.states.clocks.Sets.EMPTY;
+
 /**
  * Goes through the visited sets of a store, while other markings are added to it. It shows each marking that was there at the start at
  * least once, provided that none of those gains or loses pending states meanwhile. One thread uses it at a time.
@@ -82,6 +84,7 @@ public final class VisitedCursor {
 
     /** Keys move only when a table gets new cells or is split. Arrays are equal only if they are the same. */
     private boolean hasGrown() {
-        return !cells.equals(store.tablesOf(group).stream().map(one -> one.cells).toList());
+        return !cells.equals(
+                store.tablesOf(group).stream().map(one -> one.cells).toList());
     }
 }

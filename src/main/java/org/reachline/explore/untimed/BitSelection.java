@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.Sample;
-import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.untimed.table.StateWidths;
 
 /**
@@ -48,7 +47,7 @@ final class BitSelection {
 
     /** Shards are so many, and so even, that a sample would show only its own noise as their shares. */
     Division divide(int owners, byte[] currentFunction) {
-        
+
         int classes = SPARE_CLASSES + CLASSES_PER_OWNER * owners;
         int current = LowBitsHash.bitsOf(shape, currentFunction);
         int fewest = fewestBitsFor(classes);

@@ -51,9 +51,14 @@ final class Expansion {
     }
 
     /** Takes away the counts of some states that are to be expanded again. */
-void subtract(List<Tally> tallies) { inherit(tallies.stream().map(tally -> new Tally(-tally.states(), -tally.edges(), new long[0], false)).toList()); }
+    void subtract(List<Tally> tallies) {
+        inherit(tallies.stream()
+                .map(tally -> new Tally(
+                        -tally.weight(), tally.states().negate(), tally.edges().negate(), new long[0], false))
+                .toList());
+    }
 
-/** Returns the counts, and starts again from 0. */
+    /** Returns the counts, and starts again from 0. */
     List<Tally> takeTallies() {
         List<Tally> taken = tallies();
         expander = graph.newExpander();

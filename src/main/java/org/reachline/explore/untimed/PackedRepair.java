@@ -1,15 +1,16 @@
 package org.reachline.explore.untimed;
 
-import org.reachline.explore.untimed.table.VisitedSet;
-import org.reachline.explore.shard.ShardMap;
-import java.util.BitSet;
-import java.util.Arrays;
-import org.reachline.explore.untimed.table.StateWidths;
-import org.reachline.states.graph.StateGraph;
-import org.reachline.states.graph.StateBuffer;
-import org.reachline.platform.memory.MemoryPool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.untimed.table.StateWidths;
+import org.reachline.explore.untimed.table.VisitedSet;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateGraph;
+
 /**
  * One owner's part in a {@link org.reachline.explore.shard.ShardRepair} of packed states. Used by the owner's thread.
  *
@@ -45,7 +46,11 @@ final class PackedRepair implements AutoCloseable {
     private Stage stage = Stage.PENDING;
     private long uncountedPending;
 
-    private enum Stage { PENDING, VISITED, LOST }
+    private enum Stage {
+        PENDING,
+        VISITED,
+        LOST
+    }
 
     /** What it needs of its owner. Each array has so many states at its front. */
     interface Tables {
@@ -59,7 +64,15 @@ final class PackedRepair implements AutoCloseable {
     }
 
     /** The expansion has counted nothing. */
-    PackedRepair(Tables tables, BitSet lost, StateGraph graph, ShardMap map, VisitedSet visited, StateQueue pending, Expansion expansion, MemoryPool memory) {
+    PackedRepair(
+            Tables tables,
+            BitSet lost,
+            StateGraph graph,
+            ShardMap map,
+            VisitedSet visited,
+            StateQueue pending,
+            Expansion expansion,
+            MemoryPool memory) {
         this.tables = tables;
         this.lost = lost;
         this.pending = pending;

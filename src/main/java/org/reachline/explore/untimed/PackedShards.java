@@ -1,10 +1,10 @@
 package org.reachline.explore.untimed;
 
-import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -70,9 +70,7 @@ final class PackedShards implements MemoryShards {
     private boolean talliesLeave;
     private long expandedSinceSample;
 
-
-
-private @Nullable PackedRepair repair;
+    private @Nullable PackedRepair repair;
 
     /** What is outgoing under one map. */
     private record Routes(ShardMap map, int self, StateOutbox successors, StateOutbox known, StateOutbox pending) {
@@ -177,37 +175,66 @@ private @Nullable PackedRepair repair;
         return arrived;
     }
 
-@Override public void resume() { endRepair(); listedParts.clear(); expectsParts = false; mostListedBytes = -1; }
-
-@Override public void beginRepair(BitSet lost) {
-  log.clear();
-  var _ = expansion.takeTallies();
-  // Successors may arrive before this owner is told to refire, so it begins at once.
-  repair = new PackedRepair(new RepairedTables(), lost, graph, routes.map(), visited, pending, expansion, memory);
-}
-
-@Override public void refire(boolean complete) {}
-
-@Override public boolean settle() {
-  int work = 0;
-  while (repair != null && !repair.isIdle() && work < portions.work()) { work += repair.advance(); }
-  return work > 0;
-}
-
-@Override public boolean settled() { return repair == null || repair.isIdle(); }
-
-private void endRepair() { if (repair != null) { repair.end(); repair = null; } }
-
-private final class RepairedTables implements PackedRepair.Tables {
-  @Override public void route(long[] successors, int count) { addSuccessors(successors, count); }
-
-  @Override public int keepNew(long[] own, int count) { return PackedShards.this.keepNew(own, count); }
-
-  @Override public void log(long[] own, int count) { log.add(own, count); }
-}
+    @Override
+    public void resume() {
+        endRepair();
+        listedParts.clear();
+        expectsParts = false;
+        mostListedBytes = -1;
+    }
 
     @Override
-    public boolean expand() { endRepair();
+    public void beginRepair(BitSet lost) {
+        log.clear();
+        var _ = expansion.takeTallies();
+        // Successors may arrive before this owner is told to refire, so it begins at once.
+        repair = new PackedRepair(new RepairedTables(), lost, graph, routes.map(), visited, pending, expansion, memory);
+    }
+
+    @Override
+    public void refire(boolean complete) {}
+
+    @Override
+    public boolean settle() {
+        int work = 0;
+        while (repair != null && !repair.isIdle() && work < portions.work()) {
+            work += repair.advance();
+        }
+        return work > 0;
+    }
+
+    @Override
+    public boolean settled() {
+        return repair == null || repair.isIdle();
+    }
+
+    private void endRepair() {
+        if (repair != null) {
+            repair.end();
+            repair = null;
+        }
+    }
+
+    private final class RepairedTables implements PackedRepair.Tables {
+        @Override
+        public void route(long[] successors, int count) {
+            addSuccessors(successors, count);
+        }
+
+        @Override
+        public int keepNew(long[] own, int count) {
+            return PackedShards.this.keepNew(own, count);
+        }
+
+        @Override
+        public void log(long[] own, int count) {
+            log.add(own, count);
+        }
+    }
+
+    @Override
+    public boolean expand() {
+        endRepair();
         boolean any = pending.size() > 0;
         for (int work = 0; work < portions.work() && pending.size() > 0; ) {
             int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
@@ -230,8 +257,13 @@ private final class RepairedTables implements PackedRepair.Tables {
     }
 
     private void addSuccessors(long[] successors, int count) {
-int own = routes.successors().takeForeign(successors, count);
-if (repair == null) { pending.add(successors, keepNew(successors, own)); } else { repair.add(successors, own); } }
+        int own = routes.successors().takeForeign(successors, count);
+        if (repair == null) {
+            pending.add(successors, keepNew(successors, own));
+        } else {
+            repair.add(successors, own);
+        }
+    }
 
     /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
     private int keepNew(long[] own, int count) {
@@ -400,7 +432,10 @@ if (repair == null) { pending.add(successors, keepNew(successors, own)); } else 
     }
 
     @Override
-    public void close() { if (repair != null) { repair.close(); }
+    public void close() {
+        if (repair != null) {
+            repair.close();
+        }
         crowds.close();
         visited.close();
         pending.close();

@@ -30,9 +30,11 @@ final class StateLog {
     }
 
     /** Drops the states that have not been taken. */
-void clear() { size = 0; }
+    void clear() {
+        size = 0;
+    }
 
-Optional<byte[]> take(boolean evenIfSmall) {
+    Optional<byte[]> take(boolean evenIfSmall) {
         int length = codec.lengthOf(size);
         if (size == 0 || (length < fullBytes && !evenIfSmall)) {
             return Optional.empty();

@@ -65,7 +65,7 @@ public final class WordCensus {
     }
 
     /** Its sums have gone to another owner, or are to be made again. */
- void clear() {
+    void clear() {
         Arrays.fill(states, 0);
         Arrays.fill(edges, 0);
     }

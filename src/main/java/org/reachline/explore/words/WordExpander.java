@@ -1,7 +1,7 @@
 package org.reachline.explore.words;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import org.reachline.model.State;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.TimingShape;
@@ -91,37 +91,44 @@ public final class WordExpander implements WordGraph.Visitor {
     }
 
     /**
- * A pass over the visited words in a {@link org.reachline.explore.shard.ShardRepair}. It counts them anew, since the former sums were of the
- * states that this owner had expanded, wherever those are now. No marking is visited meanwhile.
- */
-public final class Refiring {
-  private final BitSet lost;
-  private int number = store.after(0);
-  private int slot;
+     * A pass over the visited words in a {@link org.reachline.explore.shard.ShardRepair}. It counts them anew, since the former sums were of the
+     * states that this owner had expanded, wherever those are now. No marking is visited meanwhile.
+     */
+    public final class Refiring {
+        private final BitSet lost;
+        private int number = store.after(0);
+        private int slot;
 
-  public Refiring(BitSet lost) { this.lost = lost; census.clear(); }
+        public Refiring(BitSet lost) {
+            this.lost = lost;
+            census.clear();
+        }
 
-  public boolean isDone() { return number == 0; }
+        public boolean isDone() {
+            return number == 0;
+        }
 
-  /** Expands about so many words again, and returns the work. */
-  public long advance(int mostWords) {
-    begin();
-    int most = Math.min(mostWords, WORDS_AT_ONCE);
-    while (number != 0 && work <= most && sources.size < sources.capacity()) {
-      int before = graph.words.size;
-      slot = store.readVisited(number, slot, most, graph.words);
-      work += WORK_PER_VISIT + graph.words.size - before;
-      if (graph.words.size > before) { addSource(store.markingOf(number), 0, store.depthOf(number), store.keyBytesOf(number)); }
-      number = slot == 0 ? store.after(number) : number;
+        /** Expands about so many words again, and returns the work. */
+        public long advance(int mostWords) {
+            begin();
+            int most = Math.min(mostWords, WORDS_AT_ONCE);
+            while (number != 0 && work <= most && sources.size < sources.capacity()) {
+                int before = graph.words.size;
+                slot = store.readVisited(number, slot, most, graph.words);
+                work += WORK_PER_VISIT + graph.words.size - before;
+                if (graph.words.size > before) {
+                    addSource(store.markingOf(number), 0, store.depthOf(number), store.keyBytesOf(number));
+                }
+                number = slot == 0 ? store.after(number) : number;
+            }
+            post.sendOnlyTo(lost);
+            long done = expand();
+            post.sendOnlyTo(null);
+            return done;
+        }
     }
-    post.sendOnlyTo(lost);
-    long done = expand();
-    post.sendOnlyTo(null);
-    return done;
-  }
-}
 
-private void begin() {
+    private void begin() {
         graph.clear();
         firstVisits.clear();
         work = 1;

@@ -1,10 +1,10 @@
 package org.reachline.explore.words;
 
-import java.util.BitSet;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.Map;
@@ -58,8 +58,8 @@ public final class WordPost {
     private int self = -1;
     private @Nullable SliceTree slices;
 
-/** If there is such a set, the only shards to which letters go. */
-private @Nullable BitSet wanted;
+    /** If there is such a set, the only shards to which letters go. */
+    private @Nullable BitSet wanted;
 
     /** The next marking that may have to be handed over, or 0. */
     private int leaving;
@@ -99,12 +99,16 @@ private @Nullable BitSet wanted;
     }
 
     /** Drops the letters for all but some shards from now on, or for none if there is no such set. */
-void sendOnlyTo(@Nullable BitSet shards) { wanted = shards; }
+    void sendOnlyTo(@Nullable BitSet shards) {
+        wanted = shards;
+    }
 
-/** Drops what an unfinished snapshot has left. */
-public void abandonSnapshot() { own.size = 0; }
+    /** Drops what an unfinished snapshot has left. */
+    public void abandonSnapshot() {
+        own.size = 0;
+    }
 
-/** Writes a letter for the marking that begins at {@code at}. It sets out with the next {@link #deliver}. */
+    /** Writes a letter for the marking that begins at {@code at}. It sets out with the next {@link #deliver}. */
     void send(LetterKind kind, int[] markings, int at, int depth, WordList words, int keyBytes) {
         int count = kind == LetterKind.FLAG ? 0 : words.size;
         sendUnaddressed(NO_MOVE, LetterWriter.heading(kind, 0, depth, keyBytes), markings, at, words, count);
@@ -119,8 +123,10 @@ public void abandonSnapshot() { own.size = 0; }
             sendUnaddressed(move, heading, moves.cells, at, words, words.size);
             return;
         }
-        if (isUnwanted(shard)) { return; }
-int owner = ownerOf(moves.cells, at, shard);
+        if (isUnwanted(shard)) {
+            return;
+        }
+        int owner = ownerOf(moves.cells, at, shard);
         if (owner == self) {
             own.add(heading, moves.cells, at, words, 0, words.size);
         } else {
@@ -164,9 +170,15 @@ int owner = ownerOf(moves.cells, at, shard);
     }
 
     /** Takes only the letters for some shards. A batch of sums is dropped, since whoever has the letters counts them anew. */
-public void absorbOnly(BitSet shards, byte[] batch) { if (LetterReader.hasLetters(batch)) { wanted = shards; sort(batch, batch.length); wanted = null; } }
+    public void absorbOnly(BitSet shards, byte[] batch) {
+        if (LetterReader.hasLetters(batch)) {
+            wanted = shards;
+            sort(batch, batch.length);
+            wanted = null;
+        }
+    }
 
-public boolean hasOutgoing() {
+    public boolean hasOutgoing() {
         return outgoingBytes > 0 || leaving != 0 || (self < 0 && !census.isEmpty());
     }
 
@@ -293,9 +305,14 @@ public boolean hasOutgoing() {
         unaddressedMoves.clear();
     }
 
-    private boolean isUnwanted(int shard) { return wanted != null && !wanted.get(shard); }
+    private boolean isUnwanted(int shard) {
+        return wanted != null && !wanted.get(shard);
+    }
 
-private void sort(int letter) { if (isUnwanted(letters.shard(letter))) { return; }
+    private void sort(int letter) {
+        if (isUnwanted(letters.shard(letter))) {
+            return;
+        }
         int owner = ownerOf(letters.markings, letter * markingWords, letters.shard(letter));
         if (owner == self) {
             store.receive(letters, letter, numbers[letter], list);

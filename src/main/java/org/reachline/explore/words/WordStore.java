@@ -111,14 +111,15 @@ public final class WordStore implements AutoCloseable {
         WordTables.read(records.table(record), records.slots(record), records.keyBytes(record), list);
     }
 
-/** Lists the visited words in at most so many slots of a marking's table, from one on. Returns the next slot, or 0 after the last. */
-int readVisited(int number, int firstSlot, int mostSlots, WordList list) {
-  long record = records.addressOf(number);
-  int keyBytes = records.keyBytes(record);
-  int end = Math.min(records.slots(record), firstSlot + mostSlots);
-  WordTables.read(records.table(record) + (long) firstSlot * (keyBytes + Integer.BYTES), end - firstSlot, keyBytes, list);
-  return end == records.slots(record) ? 0 : end;
-}
+    /** Lists the visited words in at most so many slots of a marking's table, from one on. Returns the next slot, or 0 after the last. */
+    int readVisited(int number, int firstSlot, int mostSlots, WordList list) {
+        long record = records.addressOf(number);
+        int keyBytes = records.keyBytes(record);
+        int end = Math.min(records.slots(record), firstSlot + mostSlots);
+        WordTables.read(
+                records.table(record) + (long) firstSlot * (keyBytes + Integer.BYTES), end - firstSlot, keyBytes, list);
+        return end == records.slots(record) ? 0 : end;
+    }
 
     /** Lists the words of a marking's letters, which stay unread. */
     void readLetters(int number, WordList list) {

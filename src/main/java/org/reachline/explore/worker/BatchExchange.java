@@ -1,8 +1,8 @@
 package org.reachline.explore.worker;
 
-import java.util.Arrays;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +14,6 @@ import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StageEnd;
-import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.ShardExchange;
 
@@ -44,8 +43,8 @@ final class BatchExchange implements ShardExchange.Outlet {
     private final List<SearchParty> owners;
     private final int self;
 
-/** By the index that batches name: the position among the owners, or {@link Batch#NO_OWNER}. The two differ only in a flush. */
-private final int[] positions;
+    /** By the index that batches name: the position among the owners, or {@link Batch#NO_OWNER}. The two differ only in a flush. */
+    private final int[] positions;
 
     private final boolean keepsOrder;
     private final BiConsumer<SearchParty, SearchMessage> network;
@@ -57,20 +56,35 @@ private final int[] positions;
     private boolean inBurst;
 
     /** {@code indexes} has the index by which the links name each of the owners. */
-BatchExchange(SearchSession session, ShardExchange shards, int epoch, List<SearchParty> owners, int[] indexes, BatchLinks links, boolean inRounds, boolean keepsOrder, BiConsumer<SearchParty, SearchMessage> network) { this.session = session;
+    BatchExchange(
+            SearchSession session,
+            ShardExchange shards,
+            int epoch,
+            List<SearchParty> owners,
+            int[] indexes,
+            BatchLinks links,
+            boolean inRounds,
+            boolean keepsOrder,
+            BiConsumer<SearchParty, SearchMessage> network) {
+        this.session = session;
         this.shards = shards;
-        this.links = links; self = links.self;
-positions = new int[links.owners()]; Arrays.fill(positions, Batch.NO_OWNER);
-for (int position = 0; position < indexes.length; position++) { positions[indexes[position]] = position; }
+        this.links = links;
+        self = links.self;
+        positions = new int[links.owners()];
+        Arrays.fill(positions, Batch.NO_OWNER);
+        for (int position = 0; position < indexes.length; position++) {
+            positions[indexes[position]] = position;
+        }
         this.keepsOrder = keepsOrder;
         this.network = network;
-        this.epoch = epoch; this.owners = owners;
+        this.epoch = epoch;
+        this.owners = owners;
         int radix = Math.min(
                 session.environment().limits().mostDirectOwners(),
                 inRounds ? LARGEST_RADIX_IN_ROUNDS : Integer.MAX_VALUE);
         boolean direct = self == Batch.NO_OWNER || owners.stream().allMatch(session::isLocal);
         hops = new Hops(owners.size(), self == Batch.NO_OWNER ? self : positions[self], direct ? owners.size() : radix);
-        
+
         creditBytes = session.environment().limits().creditBytes();
         pacing = new Pacing(session);
     }
@@ -105,9 +119,16 @@ for (int position = 0; position < indexes.length; position++) { positions[indexe
     }
 
     /** Sends the last so many batches to each owner again. Those that have arrived before will be dropped there. */
-void resend(int count) { for (Batch batch : links.lastToEach(count)) { if (positions[batch.owner()] != Batch.NO_OWNER) { sentBytes += batch.content().length; route(batch); } } }
+    void resend(int count) {
+        for (Batch batch : links.lastToEach(count)) {
+            if (positions[batch.owner()] != Batch.NO_OWNER) {
+                sentBytes += batch.content().length;
+                route(batch);
+            }
+        }
+    }
 
-/** Gives the shards one waiting batch, and returns false if there is none. */
+    /** Gives the shards one waiting batch, and returns false if there is none. */
     boolean deliver() {
         Batch batch = links.inbox.poll();
         if (batch != null) {
@@ -159,12 +180,21 @@ void resend(int count) { for (Batch batch : links.lastToEach(count)) { if (posit
     @Override
     public void send(int owner, byte[] states) {
         int position = positions[owner];
-boolean plain = position == Batch.NO_OWNER || session.sharesMachine(owners.get(position)) || !shards.hasLooseBatches();
-// A batch for an owner that is missing still gets its number, since that owner may yet come back.
-Batch batch = links.address(plain ? Compression.plain(states) : compression.ifWorthwhile(states), owner);
-if (position == Batch.NO_OWNER) { return; }
-sentBytes += batch.content().length; creditBytes -= batch.content().length;
-if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != position) { send(owners.get(position), 0, List.of(batch), null); } else { route(batch); } }
+        boolean plain =
+                position == Batch.NO_OWNER || session.sharesMachine(owners.get(position)) || !shards.hasLooseBatches();
+        // A batch for an owner that is missing still gets its number, since that owner may yet come back.
+        Batch batch = links.address(plain ? Compression.plain(states) : compression.ifWorthwhile(states), owner);
+        if (position == Batch.NO_OWNER) {
+            return;
+        }
+        sentBytes += batch.content().length;
+        creditBytes -= batch.content().length;
+        if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != position) {
+            send(owners.get(position), 0, List.of(batch), null);
+        } else {
+            route(batch);
+        }
+    }
 
     /** The tables of spilled owners come and go, so those cannot. */
     @Override

@@ -1,10 +1,11 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.message.KeptShards;
-import org.reachline.explore.message.Batch;
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import org.reachline.explore.message.Batch;
+import org.reachline.explore.message.KeptShards;
+
 /**
  * One owner's end of its links to the others during one epoch. It numbers the batches that leave, and keeps the latest of them. It outlasts
  * the attempt, so that the next can make up for the batches that a fault has cost. Used by that worker's thread.
@@ -51,7 +52,9 @@ final class BatchLinks {
 
     /** Returns the last so many batches to each other owner, as far as it still has them. */
     List<Batch> lastToEach(int count) {
-        return latest.stream().filter(batch -> batch.owner() != self && batch.sequence() >= sent[batch.owner()] - count).toList();
+        return latest.stream()
+                .filter(batch -> batch.owner() != self && batch.sequence() >= sent[batch.owner()] - count)
+                .toList();
     }
 
     KeptShards.BatchCounts counts() {

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.explore.shard.Shards;
 
 /** Reads some files of a checkpoint into one worker's shards, a few ahead. Used by that worker's thread. */
 final class CheckpointReader implements StateReader {
@@ -17,7 +16,7 @@ final class CheckpointReader implements StateReader {
     private final Consumer<byte[]> shards;
     private final FileFinder finder;
     private final Consumer<Note> notes;
-private final boolean needed;
+    private final boolean needed;
     private final Deque<StoredFile> unread;
     private final Deque<Map.Entry<StoredFile, byte[]>> read = new ArrayDeque<>();
 
@@ -25,8 +24,10 @@ private final boolean needed;
     private int ahead;
 
     /** Files that are not {@code needed} are given up as soon as one is lost. */
-CheckpointReader(Consumer<byte[]> shards, boolean needed, FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
-        this.shards = shards; this.needed = needed;
+    CheckpointReader(
+            Consumer<byte[]> shards, boolean needed, FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
+        this.shards = shards;
+        this.needed = needed;
         this.finder = finder;
         this.notes = notes;
         unread = new ArrayDeque<>(wanted);
@@ -59,6 +60,12 @@ CheckpointReader(Consumer<byte[]> shards, boolean needed, FileFinder finder, Lis
     }
 
     private void lose(StoredFile file) {
-        if (needed) { notes.accept(new Note.Lost(file.name(), finder.givenUp())); } else { notes.accept(new Note.Unread()); unread.clear(); ahead--; }
+        if (needed) {
+            notes.accept(new Note.Lost(file.name(), finder.givenUp()));
+        } else {
+            notes.accept(new Note.Unread());
+            unread.clear();
+            ahead--;
+        }
     }
 }

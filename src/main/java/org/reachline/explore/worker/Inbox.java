@@ -24,19 +24,33 @@ final class Inbox {
         nextSequence = new int[owners];
     }
 
-/** Returns false, and drops the batch, if it has had that before. */
-boolean add(Batch batch) { int sender = batch.sender();
-if (sender == Batch.NO_OWNER) { ready.add(batch); }
-else if (batch.sequence() < nextSequence[sender]) { return false; }
-else if (batch.sequence() > nextSequence[sender]) { early.put(new Position(sender, batch.sequence()), batch); }
-else { for (Batch next = batch; next != null; next = takeEarly(sender)) { ready.add(next); nextSequence[sender]++; } }
-return true; }
+    /** Returns false, and drops the batch, if it has had that before. */
+    boolean add(Batch batch) {
+        int sender = batch.sender();
+        if (sender == Batch.NO_OWNER) {
+            ready.add(batch);
+        } else if (batch.sequence() < nextSequence[sender]) {
+            return false;
+        } else if (batch.sequence() > nextSequence[sender]) {
+            early.put(new Position(sender, batch.sequence()), batch);
+        } else {
+            for (Batch next = batch; next != null; next = takeEarly(sender)) {
+                ready.add(next);
+                nextSequence[sender]++;
+            }
+        }
+        return true;
+    }
 
-/** Returns, by sender, how many batches have arrived before the first that is missing. */
-int[] received() { return nextSequence.clone(); }
+    /** Returns, by sender, how many batches have arrived before the first that is missing. */
+    int[] received() {
+        return nextSequence.clone();
+    }
 
-/** Drops the batches that wait behind a missing one. */
-void dropEarly() { early.clear(); }
+    /** Drops the batches that wait behind a missing one. */
+    void dropEarly() {
+        early.clear();
+    }
 
     @Nullable
     Batch poll() {

@@ -29,12 +29,12 @@ final class SearchWorker extends Actor {
     private final SearchParty seat;
     private final Relay relay;
     private @Nullable ShardOwner owner;
-    
-/** Tables that no owner works on: those of an earlier attempt, or those that this one leaves. */
-private @Nullable SurvivingTables parked;
 
-private volatile boolean hasTablesToKeep;
-private boolean retired;
+    /** Tables that no owner works on: those of an earlier attempt, or those that this one leaves. */
+    private @Nullable SurvivingTables parked;
+
+    private volatile boolean hasTablesToKeep;
+    private boolean retired;
     private long networkBytes;
     private Silence silence;
 
@@ -55,8 +55,14 @@ private boolean retired;
                     owner.accept(bundle);
                 }
             }
-            case SearchMessage.Failure brokenLink -> { park(); retire(brokenLink, List.of()); }
-case SearchMessage.Park _ -> { park(); end(); }
+            case SearchMessage.Failure brokenLink -> {
+                park();
+                retire(brokenLink, List.of());
+            }
+            case SearchMessage.Park _ -> {
+                park();
+                end();
+            }
             case SearchMessage.Probe _ -> silence = new Silence(session.nanoTime());
             case SearchMessage.Busy _ -> silence.excuse();
             case SearchMessage.Stop _ -> leave();
@@ -88,8 +94,11 @@ case SearchMessage.Park _ -> { park(); end(); }
             }
         });
         if (wave.order() instanceof WaveOrder.Join join && owner == null) {
-            owner = ShardOwner.joining(session, this, seat, join, this::send); } else if (wave.order() instanceof WaveOrder.Muster && parked != null) {
-owner = ShardOwner.mustered(session, this, seat, parked, this::send); parked = null; }
+            owner = ShardOwner.joining(session, this, seat, join, this::send);
+        } else if (wave.order() instanceof WaveOrder.Muster && parked != null) {
+            owner = ShardOwner.mustered(session, this, seat, parked, this::send);
+            parked = null;
+        }
         WaveReport status = WaveReport.NONE;
         if (owner != null) {
             owner.obey(wave.order());
@@ -101,18 +110,34 @@ owner = ShardOwner.mustered(session, this, seat, parked, this::send); parked = n
             dropOwner();
         }
         hasTablesToKeep = owner != null && owner.hasTablesToKeep();
-relay.add(wave.number(), status); }
+        relay.add(wave.number(), status);
+    }
 
-/** Takes over the tables that its thread's last worker has left, before it does anything else. */
-void inherit(SurvivingTables tables) { parked = tables; hasTablesToKeep = true; }
+    /** Takes over the tables that its thread's last worker has left, before it does anything else. */
+    void inherit(SurvivingTables tables) {
+        parked = tables;
+        hasTablesToKeep = true;
+    }
 
-/** Returns the tables that it leaves. It has ended. */
-@Nullable SurvivingTables leftTables() { return parked; }
+    /** Returns the tables that it leaves. It has ended. */
+    @Nullable
+    SurvivingTables leftTables() {
+        return parked;
+    }
 
-/** Whether it would leave any if it were parked, as of the last order. Any thread may ask. */
-boolean hasTablesToKeep() { return hasTablesToKeep; }
+    /** Whether it would leave any if it were parked, as of the last order. Any thread may ask. */
+    boolean hasTablesToKeep() {
+        return hasTablesToKeep;
+    }
 
-private void park() { if (owner != null && owner.hasTablesToKeep()) { parked = owner.park(); owner = null; } else if (owner != null) { dropOwner(); } }
+    private void park() {
+        if (owner != null && owner.hasTablesToKeep()) {
+            parked = owner.park();
+            owner = null;
+        } else if (owner != null) {
+            dropOwner();
+        }
+    }
 
     @Override
     protected long advance() {
@@ -138,9 +163,12 @@ private void park() { if (owner != null && owner.hasTablesToKeep()) { parked = o
     @Override
     protected void fail(SearchMessage.Failure failure) {
         List<Sighting> unreported = owner == null ? List.of() : owner.takeSightings();
-        dropOwner(); retire(failure, unreported); }
+        dropOwner();
+        retire(failure, unreported);
+    }
 
-private void retire(SearchMessage.Failure failure, List<Sighting> unreported) { if (!retired) {
+    private void retire(SearchMessage.Failure failure, List<Sighting> unreported) {
+        if (!retired) {
             retired = true;
             send(session.coordinator(), failure.from(seat.number(), unreported));
         }
@@ -153,6 +181,13 @@ private void retire(SearchMessage.Failure failure, List<Sighting> unreported) { 
 
     private void dropOwner() {
         if (owner != null) {
-            owner.close(); owner = null; } if (parked != null) { parked.close(); parked = null; } hasTablesToKeep = false;
+            owner.close();
+            owner = null;
+        }
+        if (parked != null) {
+            parked.close();
+            parked = null;
+        }
+        hasTablesToKeep = false;
     }
 }

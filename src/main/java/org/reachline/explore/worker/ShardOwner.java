@@ -1,22 +1,21 @@
 package org.reachline.explore.worker;
 
-import java.util.BitSet;
-import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.group.SearchEnvironment;
-import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.FileFinder;
+import org.reachline.explore.group.SearchEnvironment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Note;
@@ -25,6 +24,7 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.ShardSnapshots;
@@ -39,12 +39,12 @@ import org.reachline.states.part.GraphManifest;
 /** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
 final class ShardOwner implements AutoCloseable {
     /** A flush comes before the first epoch of its attempt. */
-private static final int FLUSH_EPOCH = 0;
+    private static final int FLUSH_EPOCH = 0;
 
-/** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
-private static final int MEMORY_PER_RESENT_BYTE = 32;
+    /** The batches that a node's workers keep to send again take at most one part in so many of its memory. */
+    private static final int MEMORY_PER_RESENT_BYTE = 32;
 
-private final SearchSession session;
+    private final SearchSession session;
     private final Actor worker;
     private final SearchParty seat;
     private final BiConsumer<SearchParty, SearchMessage> network;
@@ -62,9 +62,9 @@ private final SearchSession session;
     private ShardExchange shards;
 
     /** The same shards, for as long as a later attempt could search on with them. */
-private @Nullable SurvivingTables surviving;
+    private @Nullable SurvivingTables surviving;
 
-private @Nullable RoundKeeper rounds;
+    private @Nullable RoundKeeper rounds;
     private @Nullable BatchExchange exchange;
     private @Nullable StateReader reader;
     private @Nullable CheckpointWriter writer;
@@ -83,35 +83,60 @@ private @Nullable RoundKeeper rounds;
     private boolean outgrown;
     private boolean starved;
 
-/** Whether lost shards are being made again. */
-private boolean repairing;
+    /** Whether lost shards are being made again. */
+    private boolean repairing;
 
     private Activity activity = Activity.WAITING;
 
     /** Makes the owner of a worker that joins, with new tables. */
-static ShardOwner joining(SearchSession session, Actor worker, SearchParty seat, WaveOrder.Join join, BiConsumer<SearchParty, SearchMessage> network) {
-  MemoryPool memory = session.environment().memory();
-  Note room = new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes()));
-  Shards shards = Tables.open(session, seat, join);
-  ShardOwner owner = new ShardOwner(session, worker, seat, join, shards, network);
-  owner.surviving = shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
-  owner.notes.add(room);
-  return owner;
-}
+    static ShardOwner joining(
+            SearchSession session,
+            Actor worker,
+            SearchParty seat,
+            WaveOrder.Join join,
+            BiConsumer<SearchParty, SearchMessage> network) {
+        MemoryPool memory = session.environment().memory();
+        Note room = new Note.Room(seat.node(), Math.max(1, memory.surelyGrantedBytes() - memory.usedBytes()));
+        Shards shards = Tables.open(session, seat, join);
+        ShardOwner owner = new ShardOwner(session, worker, seat, join, shards, network);
+        owner.surviving =
+                shards instanceof MemoryShards inMemory ? new SurvivingTables(inMemory, join.encoding()) : null;
+        owner.notes.add(room);
+        return owner;
+    }
 
-/** Makes the owner of the tables that an earlier attempt has left. Its first report tells of them. */
-static ShardOwner mustered(SearchSession session, Actor worker, SearchParty seat, SurvivingTables tables, BiConsumer<SearchParty, SearchMessage> network) {
-  ShardOwner owner = new ShardOwner(session, worker, seat, new WaveOrder.Join(session.plan(), tables.encoding, null), tables.shards, network);
-  owner.surviving = tables;
-  owner.notes.addAll(tables.muster(seat.number()));
-  return owner;
-}
+    /** Makes the owner of the tables that an earlier attempt has left. Its first report tells of them. */
+    static ShardOwner mustered(
+            SearchSession session,
+            Actor worker,
+            SearchParty seat,
+            SurvivingTables tables,
+            BiConsumer<SearchParty, SearchMessage> network) {
+        ShardOwner owner = new ShardOwner(
+                session,
+                worker,
+                seat,
+                new WaveOrder.Join(session.plan(), tables.encoding, null),
+                tables.shards,
+                network);
+        owner.surviving = tables;
+        owner.notes.addAll(tables.muster(seat.number()));
+        return owner;
+    }
 
-private ShardOwner(SearchSession session, Actor worker, SearchParty seat, WaveOrder.Join join, Shards shards, BiConsumer<SearchParty, SearchMessage> network) {
+    private ShardOwner(
+            SearchSession session,
+            Actor worker,
+            SearchParty seat,
+            WaveOrder.Join join,
+            Shards shards,
+            BiConsumer<SearchParty, SearchMessage> network) {
         this.session = session;
         this.worker = worker;
         this.seat = seat;
-        this.network = network; this.shards = shards; setsNeedRounds = session.space().tuning().needsRounds()
+        this.network = network;
+        this.shards = shards;
+        setsNeedRounds = session.space().tuning().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();
         needsRounds = setsNeedRounds
@@ -128,8 +153,13 @@ private ShardOwner(SearchSession session, Actor worker, SearchParty seat, WaveOr
 
     void obey(WaveOrder order) {
         if (order instanceof WaveOrder.Assign assign) {
-            assign(assign); } else if (order instanceof WaveOrder.Flush flush) { flush(flush, requireNonNull(surviving)); } else if (order instanceof WaveOrder.Repair repair) { repair(repair, requireNonNull(surviving)); }
-if (exchange == null) {
+            assign(assign);
+        } else if (order instanceof WaveOrder.Flush flush) {
+            flush(flush, requireNonNull(surviving));
+        } else if (order instanceof WaveOrder.Repair repair) {
+            repair(repair, requireNonNull(surviving));
+        }
+        if (exchange == null) {
             return;
         }
         switch (order) {
@@ -138,8 +168,9 @@ if (exchange == null) {
                     forward().addEntries();
                 }
             }
-            case WaveOrder.Refire(boolean complete) -> requireNonNull(surviving).shards.refire(complete);
-case WaveOrder.Load load -> load(load, exchange.owners());
+            case WaveOrder.Refire(boolean complete) ->
+                requireNonNull(surviving).shards.refire(complete);
+            case WaveOrder.Load load -> load(load, exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
                         session.environment(),
@@ -163,7 +194,9 @@ case WaveOrder.Load load -> load(load, exchange.owners());
             case WaveOrder.KeepParts _ -> keepsParts = true;
             case WaveOrder.Save save -> save(save, exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
-                scout.close(); surviving = null; shards = owning
+                scout.close();
+                surviving = null;
+                shards = owning
                         ? forward()
                                 .turnBackward(
                                         assignment.map(),
@@ -174,7 +207,12 @@ case WaveOrder.Load load -> load(load, exchange.owners());
                 assign(assignment);
             }
             case WaveOrder.OnSets(List<SetOrder> orders) -> take(orders);
-            case WaveOrder.Join _, WaveOrder.Muster _, WaveOrder.Assign _, WaveOrder.Flush _, WaveOrder.Repair _, WaveOrder.Leave _ -> {}
+            case WaveOrder.Join _,
+                    WaveOrder.Muster _,
+                    WaveOrder.Assign _,
+                    WaveOrder.Flush _,
+                    WaveOrder.Repair _,
+                    WaveOrder.Leave _ -> {}
         }
     }
 
@@ -222,7 +260,12 @@ case WaveOrder.Load load -> load(load, exchange.owners());
     }
 
     private void enter(WaveOrder.Phase next) {
-        phase = next; if (next == WaveOrder.Phase.EXPAND && surviving != null) { repairing = false; surviving.noteSearched(); } if (rounds != null) {
+        phase = next;
+        if (next == WaveOrder.Phase.EXPAND && surviving != null) {
+            repairing = false;
+            surviving.noteSearched();
+        }
+        if (rounds != null) {
             rounds.obey(next != WaveOrder.Phase.EXPAND);
         }
     }
@@ -268,7 +311,7 @@ case WaveOrder.Load load -> load(load, exchange.owners());
             return false;
         }
         // What is flushed may yet be dropped, so the log begins with the repair.
-if (shards instanceof ShardSnapshots logging && batches.epoch() != FLUSH_EPOCH) {
+        if (shards instanceof ShardSnapshots logging && batches.epoch() != FLUSH_EPOCH) {
             logging.takeLogged(false).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
         }
         if (batches.deliver()) {
@@ -371,7 +414,11 @@ if (shards instanceof ShardSnapshots logging && batches.epoch() != FLUSH_EPOCH) 
                 shards instanceof Shards searching ? searching.takeWork() : 0,
                 networkBytes,
                 List.copyOf(notes));
-        notes.clear(); if (surviving != null) { surviving.record(status); } return status;
+        notes.clear();
+        if (surviving != null) {
+            surviving.record(status);
+        }
+        return status;
     }
 
     List<Sighting> takeSightings() {
@@ -390,44 +437,84 @@ if (shards instanceof ShardSnapshots logging && batches.epoch() != FLUSH_EPOCH) 
             phase = WaveOrder.Phase.HOLD;
             boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards);
             int count = order.owners().size();
-BatchLinks links = new BatchLinks(count, self, resendBytes(order.owners()));
-if (surviving != null) { surviving.beginEpoch(order, links); }
-exchange = new BatchExchange(session, shards, order.epoch(), order.owners(), IntStream.range(0, count).toArray(), links, inRounds, needsRounds, network);
+            BatchLinks links = new BatchLinks(count, self, resendBytes(order.owners()));
+            if (surviving != null) {
+                surviving.beginEpoch(order, links);
+            }
+            exchange = new BatchExchange(
+                    session,
+                    shards,
+                    order.epoch(),
+                    order.owners(),
+                    IntStream.range(0, count).toArray(),
+                    links,
+                    inRounds,
+                    needsRounds,
+                    network);
             rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
             shards.assign(order.map(), self);
 
-            acceptEarly(); } }
+            acceptEarly();
+        }
+    }
 
-private void acceptEarly() { List<SearchMessage.Bundle> waiting = List.copyOf(early); early.clear(); waiting.forEach(this::accept); }
+    private void acceptEarly() {
+        List<SearchMessage.Bundle> waiting = List.copyOf(early);
+        early.clear();
+        waiting.forEach(this::accept);
+    }
 
-private long resendBytes(List<SearchParty> owners) {
-  SearchEnvironment node = session.environment();
-  return surviving == null || session.isAlone(owners) ? 0 : Math.min(node.limits().resendBytes(), node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads());
-}
+    private long resendBytes(List<SearchParty> owners) {
+        SearchEnvironment node = session.environment();
+        return surviving == null || session.isAlone(owners)
+                ? 0
+                : Math.min(
+                        node.limits().resendBytes(),
+                        node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads());
+    }
 
-private void flush(WaveOrder.Flush order, SurvivingTables tables) {
-  tables.noteSearched();
-  tables.absorbArrived();
-  exchange = new BatchExchange(session, shards, FLUSH_EPOCH, order.survivors(), order.indexes(), tables.links(), false, needsRounds, network);
-  exchange.resend(order.mostMissing()[order.survivors().indexOf(seat)]);
-  acceptEarly();
-}
+    private void flush(WaveOrder.Flush order, SurvivingTables tables) {
+        tables.noteSearched();
+        tables.absorbArrived();
+        exchange = new BatchExchange(
+                session,
+                shards,
+                FLUSH_EPOCH,
+                order.survivors(),
+                order.indexes(),
+                tables.links(),
+                false,
+                needsRounds,
+                network);
+        exchange.resend(order.mostMissing()[order.survivors().indexOf(seat)]);
+        acceptEarly();
+    }
 
-private void repair(WaveOrder.Repair order, SurvivingTables tables) {
-  BitSet lost = BitSet.valueOf(order.lost());
-  BitSet kept = order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat));
-  kept.andNot(lost);
-  tables.keepOnly(kept);
-  assign(order.assignment());
-  tables.shards.beginRepair(lost);
-  repairing = true;
-}
+    private void repair(WaveOrder.Repair order, SurvivingTables tables) {
+        BitSet lost = BitSet.valueOf(order.lost());
+        BitSet kept =
+                order.assignment().map().shardsOf(order.assignment().owners().indexOf(seat));
+        kept.andNot(lost);
+        tables.keepOnly(kept);
+        assign(order.assignment());
+        tables.shards.beginRepair(lost);
+        repairing = true;
+    }
 
-/** Whether a fault now would leave it tables that another node's attempt could use. */
-boolean hasTablesToKeep() { return surviving != null && !outgrown && surviving.isWorthKeeping() && (exchange == null || !session.isAlone(exchange.owners())); }
+    /** Whether a fault now would leave it tables that another node's attempt could use. */
+    boolean hasTablesToKeep() {
+        return surviving != null
+                && !outgrown
+                && surviving.isWorthKeeping()
+                && (exchange == null || !session.isAlone(exchange.owners()));
+    }
 
-/** Takes the place of {@link #close}, and gives up its tables. It {@link #hasTablesToKeep}. */
-SurvivingTables park() { scout.close(); log.deleteUnsecured(); return requireNonNull(surviving); }
+    /** Takes the place of {@link #close}, and gives up its tables. It {@link #hasTablesToKeep}. */
+    SurvivingTables park() {
+        scout.close();
+        log.deleteUnsecured();
+        return requireNonNull(surviving);
+    }
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {
@@ -441,7 +528,9 @@ SurvivingTables park() { scout.close(); log.deleteUnsecured(); return requireNon
     }
 
     private void load(WaveOrder.Load order, List<SearchParty> owners) {
-        reader = new CheckpointReader(repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb, !repairing,
+        reader = new CheckpointReader(
+                repairing ? requireNonNull(surviving).shards::restoreLost : forward()::absorb,
+                !repairing,
                 new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
                 order.readings().stream()
                         .filter(reading -> reading.worker() == seat.number())
@@ -459,8 +548,10 @@ SurvivingTables park() { scout.close(); log.deleteUnsecured(); return requireNon
             forward().takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             forward().weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             CheckpointId id = new CheckpointId(session.attempt(), checkpoint);
-if (surviving != null) { surviving.noteSaved(id); }
-String prefix = id.snapshotPrefix(seat.number());
+            if (surviving != null) {
+                surviving.noteSaved(id);
+            }
+            String prefix = id.snapshotPrefix(seat.number());
             boolean copied = !session.isAlone(owners);
             writer = new CheckpointWriter(
                     checkpoint,

@@ -1,26 +1,28 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.CheckpointLog;
-import org.reachline.explore.message.CheckpointId;
-import java.util.Queue;
-import com.google.common.collect.EvictingQueue;
-import org.reachline.explore.shard.ShardMap;
-import java.util.stream.Stream;
-import org.reachline.explore.message.Batch;
-import org.reachline.explore.message.WaveReport;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.List;
-import org.reachline.platform.concurrent.Interruption;
-import org.reachline.explore.shard.MemoryShards;
-import org.jspecify.annotations.Nullable;
-import org.reachline.explore.message.KeptShards;
-import org.reachline.explore.message.WaveOrder;
-import org.reachline.explore.message.SearchPast;
-import org.reachline.explore.message.Note;
-import org.reachline.explore.shard.SightingLog;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.EvictingQueue;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.explore.message.Batch;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.KeptShards;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.SearchPast;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.SightingLog;
+import org.reachline.platform.concurrent.Interruption;
+
 /**
  * One worker's tables in memory, with all that a later attempt must know to go on with them. They stay with the thread that made them, which
  * alone uses this, and pass from one worker of that thread to the next.
@@ -31,7 +33,7 @@ final class SurvivingTables implements AutoCloseable {
 
     private final SightingLog sightings = new SightingLog();
     private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
-private WaveOrder.@Nullable Assign assignment;
+    private WaveOrder.@Nullable Assign assignment;
     private BatchLinks links = new BatchLinks(0, Batch.NO_OWNER, 0);
 
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
@@ -55,14 +57,18 @@ private WaveOrder.@Nullable Assign assignment;
     }
 
     void beginEpoch(WaveOrder.Assign next, BatchLinks nextLinks) {
-        if (assignment == null || !Arrays.equals(assignment.map().function(), next.map().function())) {
+        if (assignment == null
+                || !Arrays.equals(assignment.map().function(), next.map().function())) {
             whole.clear();
         }
         whole.and(next.map().shardsOf(nextLinks.self));
         next.past().sightings().forEach(sightings::add);
         assignment = next;
         links = nextLinks;
-        searched = false; busyNanos = 0; contained.clear(); contained.addAll(next.past().contained());
+        searched = false;
+        busyNanos = 0;
+        contained.clear();
+        contained.addAll(next.past().contained());
     }
 
     /** Notes that all owners have all their shards of this epoch. */
@@ -73,9 +79,11 @@ private WaveOrder.@Nullable Assign assignment;
         }
     }
 
-    void noteSaved(CheckpointId checkpoint) { contained.add(checkpoint); }
+    void noteSaved(CheckpointId checkpoint) {
+        contained.add(checkpoint);
+    }
 
-/** Takes note of what is being reported, since the report may be lost. */
+    /** Takes note of what is being reported, since the report may be lost. */
     void record(WaveReport status) {
         status.notesOf(Note.Sighted.class).forEach(note -> sightings.add(note.sighting()));
         busyNanos += status.time().busyNanos();
@@ -87,9 +95,24 @@ private WaveOrder.@Nullable Assign assignment;
         shards.takeSightings().forEach(sightings::add);
         WaveOrder.Assign last = requireNonNull(assignment);
         SearchPast past = last.past();
-        KeptShards kept = new KeptShards(worker, new SearchPast(past.start(), List.of(), past.busyNanos(), past.networkBytes(), List.copyOf(contained)), encoding, last.map().function(), last.epoch(), links.self, searched,
-                owned().toLongArray(), whole.toLongArray(), links.counts(), Arrays.stream(shards.states()).sum(), shards.pendingWork(), busyNanos);
-        return Stream.<Note>concat(Stream.of(new Note.Survived(kept)), sightings.list().stream().map(Note.Sighted::new)).toList();
+        KeptShards kept = new KeptShards(
+                worker,
+                new SearchPast(past.start(), List.of(), past.busyNanos(), past.networkBytes(), List.copyOf(contained)),
+                encoding,
+                last.map().function(),
+                last.epoch(),
+                links.self,
+                searched,
+                owned().toLongArray(),
+                whole.toLongArray(),
+                links.counts(),
+                Arrays.stream(shards.states()).sum(),
+                shards.pendingWork(),
+                busyNanos);
+        return Stream.<Note>concat(
+                        Stream.of(new Note.Survived(kept)),
+                        sightings.list().stream().map(Note.Sighted::new))
+                .toList();
     }
 
     /** Takes in the batches that have arrived in order. The others will be sent again. */

@@ -1,15 +1,16 @@
 package org.reachline.explore.worker;
 
-import java.util.Optional;
-import java.util.Deque;
-import org.reachline.explore.message.SearchMessage;
-import java.util.concurrent.TimeUnit;
-import org.reachline.explore.group.SearchSession;
-import org.jspecify.annotations.Nullable;
-import org.reachline.platform.memory.MemoryPool;
-import org.reachline.explore.group.SearchEnvironment;
-import org.reachline.explore.group.Actor;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.SearchEnvironment;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.platform.memory.MemoryPool;
+
 /**
  * Drives one worker of a run after another, so that tables can pass from attempt to attempt without leaving the thread that made them.
  * Between two workers it keeps the tables for a short while, unless other work needs their memory. Thread-safe.

@@ -1,10 +1,10 @@
 package org.reachline.states.symbolic;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -124,11 +124,15 @@ public final class Moves {
 
     /** Drops those that lead to another marking than this one. Their images are yet to be found. */
     public void retainTarget(StateSets from, int[] marking) {
-retain(from, move -> Arrays.equals(targets, move * words, (move + 1) * words, marking, 0, words)); }
+        retain(from, move -> Arrays.equals(targets, move * words, (move + 1) * words, marking, 0, words));
+    }
 
-/** Drops those that fail a test, which may look at their targets and clock hashes. Their images are yet to be found. */
-public void retain(StateSets from, IntPredicate stays) { writeTargets(from); int kept = 0;
-for (int move = 0; move < size; move++) { if (stays.test(move)) {
+    /** Drops those that fail a test, which may look at their targets and clock hashes. Their images are yet to be found. */
+    public void retain(StateSets from, IntPredicate stays) {
+        writeTargets(from);
+        int kept = 0;
+        for (int move = 0; move < size; move++) {
+            if (stays.test(move)) {
                 set(kept++, sources[move], effects[move], changes[move]);
             }
         }

@@ -262,36 +262,41 @@ class OrdinaryFaultsTest {
     }
 
     @Test
-void lossesThatHitOtherJobsTooKeepNoTaskFromTheMembers() {
-  Simulation cluster = Simulation.settled(3);
-  List<SimulatedNode> workers = IntStream.of(3, 4).mapToObj(id -> cluster.addNode(new Peer("worker-" + id, "host", id, "machine-" + id), 4)).toList();
-  cluster.time.pass(3_000);
-  IntStream.range(0, 3).forEach(job -> cluster.submit("owner-" + job, options(0, 0), List.of(SimulatedTask.composition(job, 600))));
-  cluster.time.pass(5_000);
-  workers.getFirst().kill();
-  cluster.time.pass(5_000);
-  workers.getLast().kill();
+    void lossesThatHitOtherJobsTooKeepNoTaskFromTheMembers() {
+        Simulation cluster = Simulation.settled(3);
+        List<SimulatedNode> workers = IntStream.of(3, 4)
+                .mapToObj(id -> cluster.addNode(new Peer("worker-" + id, "host", id, "machine-" + id), 4))
+                .toList();
+        cluster.time.pass(3_000);
+        IntStream.range(0, 3)
+                .forEach(job ->
+                        cluster.submit("owner-" + job, options(0, 0), List.of(SimulatedTask.composition(job, 600))));
+        cluster.time.pass(5_000);
+        workers.getFirst().kill();
+        cluster.time.pass(5_000);
+        workers.getLast().kill();
 
-  cluster.time.pass(5_000);
+        cluster.time.pass(5_000);
 
-  assertThat(cluster.attempts).filteredOn(SimulatedAttempt::running).hasSize(3);
-}
+        assertThat(cluster.attempts).filteredOn(SimulatedAttempt::running).hasSize(3);
+    }
 
-@Test
-void anAttemptIsToldForHowLongTheHoldersOfItsCheckpointHaveBeenAway() {
-  Simulation cluster = Simulation.settled(6);
-  submitWide(cluster, 0);
-  cluster.time.pass(15_000);
-  SimulatedNode gone = cluster.nodes.getLast();
-  gone.kill();
-  cluster.time.pass(20_000);
-  cluster.nodes.get(4).restart();
-  cluster.time.pass(5_000);
+    @Test
+    void anAttemptIsToldForHowLongTheHoldersOfItsCheckpointHaveBeenAway() {
+        Simulation cluster = Simulation.settled(6);
+        submitWide(cluster, 0);
+        cluster.time.pass(15_000);
+        SimulatedNode gone = cluster.nodes.getLast();
+        gone.kill();
+        cluster.time.pass(20_000);
+        cluster.nodes.get(4).restart();
+        cluster.time.pass(5_000);
 
-  assertThat(cluster.attempts.getLast().spec.absentMillis().get(gone.peer.name())).isBetween(15_000L, 25_000L);
-}
+        assertThat(cluster.attempts.getLast().spec.absentMillis().get(gone.peer.name()))
+                .isBetween(15_000L, 25_000L);
+    }
 
-private static void assertATaskEndsBesideFrailWorkers(Simulation cluster) {
+    private static void assertATaskEndsBesideFrailWorkers(Simulation cluster) {
         IntStream.of(3, 4).forEach(id -> cluster.addNode(new Peer("frail-" + id, "host", id, "rack-" + id), 2));
         cluster.time.pass(3_000);
         SimulatedClient client = cluster.submit("ann", options(0, 0), List.of(SimulatedTask.composition(0, 100)));

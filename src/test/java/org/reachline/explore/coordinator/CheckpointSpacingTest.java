@@ -11,7 +11,7 @@ class CheckpointSpacingTest {
     private static final long SECOND = 1_000_000_000;
 
     private boolean afterFault;
-private boolean alone;
+    private boolean alone;
 
     @Test
     void cheapCheckpointsOfAGroupStayClose() {
@@ -35,10 +35,13 @@ private boolean alone;
         assertThat(savedSeconds(false, 100, _ -> 10 * SECOND)).containsExactly(1L, 2L, 4L, 8L, 16L, 32L, 64L);
     }
 
-    @Test void slowCheckpointsOfASearchThatIsAloneRiskAtMostTwoThirds() { alone = true;
-assertThat(savedSeconds(false, 100, _ -> SECOND)).containsExactly(4L, 12L, 36L, 96L); }
+    @Test
+    void slowCheckpointsOfASearchThatIsAloneRiskAtMostTwoThirds() {
+        alone = true;
+        assertThat(savedSeconds(false, 100, _ -> SECOND)).containsExactly(4L, 12L, 36L, 96L);
+    }
 
-private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
+    private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {

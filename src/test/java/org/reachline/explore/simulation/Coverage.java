@@ -1,19 +1,19 @@
 package org.reachline.explore.simulation;
 
-import java.util.BitSet;
-import java.util.TreeMap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
@@ -74,7 +74,13 @@ final class Coverage {
         SOUGHT_TIME_LOCKS,
         WALKED_A_PATH,
         FOLLOWED_IDLE_SWITCHES_AT_ONCE,
-        STAYED_IN_A_CONE_ON_SEVERAL_NODES, REPAIRED, REPAIRED_FROM_A_CHECKPOINT, REPAIRED_WITHOUT_AN_UNREAD_FILE, REPAIRED_AFTER_THE_SEARCH, RESENT_BATCHES }
+        STAYED_IN_A_CONE_ON_SEVERAL_NODES,
+        REPAIRED,
+        REPAIRED_FROM_A_CHECKPOINT,
+        REPAIRED_WITHOUT_AN_UNREAD_FILE,
+        REPAIRED_AFTER_THE_SEARCH,
+        RESENT_BATCHES
+    }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
 
@@ -85,12 +91,12 @@ final class Coverage {
     final Table<Integer, Integer, Integer> lastRounds = HashBasedTable.create();
 
     /** By attempt: how many shards its last repair was to make again. */
-final Map<Long, Integer> lostShards = new TreeMap<>();
+    final Map<Long, Integer> lostShards = new TreeMap<>();
 
-/** The attempts whose owners were told to fire steps again. */
-final Set<Long> refired = new HashSet<>();
+    /** The attempts whose owners were told to fire steps again. */
+    final Set<Long> refired = new HashSet<>();
 
-int spilledFiles;
+    int spilledFiles;
     private final SearchSimulation world;
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
@@ -138,18 +144,32 @@ int spilledFiles;
                     Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
         } else if (envelope.message() instanceof SearchMessage.Wave wave) {
-            see(envelope, wave.order()); seeRepair(envelope.attempt(), wave.order());
+            see(envelope, wave.order());
+            seeRepair(envelope.attempt(), wave.order());
             seeWords(envelope.attempt(), wave.order());
         }
     }
 
     private void seeRepair(long attempt, WaveOrder order) {
-if (order instanceof WaveOrder.Flush flush) { note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0)); }
-else if (order instanceof WaveOrder.Repair repair) { lostShards.put(attempt, BitSet.valueOf(repair.lost()).cardinality()); note(Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE, repair.assignment().epoch() > 1); note(Feature.REPAIRED, repair.lost().length > 0); }
-else if (order instanceof WaveOrder.Load load) { note(Feature.REPAIRED_FROM_A_CHECKPOINT, lostShards.containsKey(attempt) && !refired.contains(attempt) && !load.readings().isEmpty()); }
-else if (order instanceof WaveOrder.Refire(boolean complete)) { refired.add(attempt); note(Feature.REPAIRED_AFTER_THE_SEARCH, complete); } }
+        if (order instanceof WaveOrder.Flush flush) {
+            note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0));
+        } else if (order instanceof WaveOrder.Repair repair) {
+            lostShards.put(attempt, BitSet.valueOf(repair.lost()).cardinality());
+            note(Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE, repair.assignment().epoch() > 1);
+            note(Feature.REPAIRED, repair.lost().length > 0);
+        } else if (order instanceof WaveOrder.Load load) {
+            note(
+                    Feature.REPAIRED_FROM_A_CHECKPOINT,
+                    lostShards.containsKey(attempt)
+                            && !refired.contains(attempt)
+                            && !load.readings().isEmpty());
+        } else if (order instanceof WaveOrder.Refire(boolean complete)) {
+            refired.add(attempt);
+            note(Feature.REPAIRED_AFTER_THE_SEARCH, complete);
+        }
+    }
 
-private void seeWords(long attempt, WaveOrder order) {
+    private void seeWords(long attempt, WaveOrder order) {
         if (order instanceof WaveOrder.Join join && isTimed()) {
             int now = WordEncodings.turnsOf(join.encoding());
             note(Feature.TURNED_TO_WORDS, now == 1 && WordEncodings.turnsOf(world.space.chooseEncoding()) == 0);

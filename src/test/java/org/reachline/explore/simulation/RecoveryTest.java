@@ -1,18 +1,18 @@
 package org.reachline.explore.simulation;
 
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.explore.PastFaults;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.PastFaults;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.transport.Peer;
@@ -79,18 +79,21 @@ class RecoveryTest {
         assertThat(resumedStates(exploration)).isZero();
     }
 
-@ParameterizedTest
-@CsvSource({"25, 20", "200, 2"})
-void theTimeThatHoldersWereAwayBeforeAnAttemptCountsAsWaiting(long absentSeconds, long mostSeconds) {
-  saveAndLosePower(2);
-  holders.forEach(peer -> world.node(peer).pause(FOR_EVER.toNanos()));
-  Map<String, Long> absentMillis = holders.stream().collect(Collectors.toMap(Peer::name, _ -> 1_000 * absentSeconds));
+    @ParameterizedTest
+    @CsvSource({"25, 20", "200, 2"})
+    void theTimeThatHoldersWereAwayBeforeAnAttemptCountsAsWaiting(long absentSeconds, long mostSeconds) {
+        saveAndLosePower(2);
+        holders.forEach(peer -> world.node(peer).pause(FOR_EVER.toNanos()));
+        Map<String, Long> absentMillis =
+                holders.stream().collect(Collectors.toMap(Peer::name, _ -> 1_000 * absentSeconds));
 
-  Exploration exploration = world.startCalmly(List.of(world.peers.getLast()), holders, new PastFaults(true, absentMillis));
+        Exploration exploration =
+                world.startCalmly(List.of(world.peers.getLast()), holders, new PastFaults(true, absentMillis));
 
-  assertThat(searchesWithin(exploration, Duration.ofSeconds(mostSeconds + 5))).isTrue();
-  assertThat(resumedStates(exploration)).isZero();
-}
+        assertThat(searchesWithin(exploration, Duration.ofSeconds(mostSeconds + 5)))
+                .isTrue();
+        assertThat(resumedStates(exploration)).isZero();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})

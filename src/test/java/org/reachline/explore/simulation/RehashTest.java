@@ -1,22 +1,22 @@
 package org.reachline.explore.simulation;
 
-import java.util.Optional;
-import java.util.List;
-import org.reachline.testing.Models;
-import org.reachline.explore.shard.Division;
-import org.reachline.explore.untimed.PackedSpace;
-import org.reachline.explore.shard.WorkLimits;
-import org.reachline.model.task.Task;
-import org.junit.jupiter.api.Test;
-import org.reachline.platform.store.Store;
-import org.reachline.explore.Exploration;
-import java.time.Duration;
-import org.reachline.explore.shard.StateSpace;
-import org.reachline.states.encoding.PackedGraphs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import com.google.common.reflect.Reflection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.untimed.PackedSpace;
+import org.reachline.model.task.Task;
+import org.reachline.platform.store.Store;
+import org.reachline.states.encoding.PackedGraphs;
+import org.reachline.testing.Models;
 
 /** A space that asks for another function at every survey, as packed states do near the end of a search. */
 class RehashTest {
@@ -32,13 +32,17 @@ class RehashTest {
         SearchSimulation world = new SearchSimulation(1, task, 0, 3);
         StateSpace packed = new PackedSpace(task, new PackedGraphs(task, Store.NONE), new WorkLimits(8, 256));
         StateSpace small = new SmallSpace(packed, 4, 0, false, (_, _) -> Optional.empty());
-        StateSpace fickle = Reflection.newProxy(StateSpace.class, (proxy, method, arguments) -> switch (method.getName()) {
-            case "divide" -> new Division(Ints.toByteArray(4 + surveys++ % 3), ((Division) method.invoke(small, arguments)).shares());
-            case "under" -> proxy;
-            case "equals" -> true;
-            default -> method.invoke(small, arguments);
-        });
-        
+        StateSpace fickle =
+                Reflection.newProxy(StateSpace.class, (proxy, method, arguments) -> switch (method.getName()) {
+                    case "divide" ->
+                        new Division(
+                                Ints.toByteArray(4 + surveys++ % 3),
+                                ((Division) method.invoke(small, arguments)).shares());
+                    case "under" -> proxy;
+                    case "equals" -> true;
+                    default -> method.invoke(small, arguments);
+                });
+
         world.space = new SmallSpace(fickle, 1, 0, false, world.space.scouts());
         world.checkpointMillis = Duration.ofDays(1).toMillis();
         Exploration exploration = world.startCalmly(world.peers, List.of());

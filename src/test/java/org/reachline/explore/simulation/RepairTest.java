@@ -1,38 +1,39 @@
 package org.reachline.explore.simulation;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.stream.LongStream;
-import org.reachline.platform.transport.Peer;
-import java.util.function.BooleanSupplier;
-import org.reachline.explore.untimed.PackedSpace;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.reachline.explore.shard.ShardMap;
-import java.time.Duration;
-import java.util.Optional;
-import org.reachline.explore.shard.WorkLimits;
-import java.util.SplittableRandom;
-import org.reachline.testing.Models;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.reachline.model.task.Progress;
-import org.reachline.explore.forward.ClockSetSpace;
-import org.reachline.explore.Exploration;
-import java.util.List;
-import org.reachline.model.task.Task;
-import org.reachline.explore.Assignment;
-import org.reachline.testing.PlainExplorer;
-import org.reachline.states.encoding.PackedGraphs;
-import org.junit.jupiter.api.Test;
-import java.util.Comparator;
-import org.reachline.explore.forward.WordEncodings;
-import java.util.function.LongPredicate;
-import org.reachline.platform.store.Store;
-import com.google.common.base.Ascii;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.forward.WordEncodings;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.untimed.PackedSpace;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.store.Store;
+import org.reachline.platform.transport.Peer;
+import org.reachline.states.encoding.PackedGraphs;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
 
 /**
  * Searches that lose nodes, and go on with the tables of the others. {@code -Drepair.first=SEED -Drepair.seeds=N} replays a failure, or tries
@@ -45,7 +46,13 @@ class RepairTest {
     private static final int NODES = 7;
     private static final Duration LIMIT = Duration.ofHours(1);
 
-    enum Kind { SETS, FREE_SETS, WORDS, PACKED }
+    enum Kind {
+        SETS,
+        FREE_SETS,
+        ZONES,
+        WORDS,
+        PACKED
+    }
 
     /** One search on five of the nodes. Only the tables of its survivors can save it work, since it has no checkpoints unless a test asks for them. */
     private static final class Search {
@@ -56,15 +63,27 @@ class RepairTest {
         long attempts = 1;
 
         Search(Kind kind, long seed, Duration betweenCheckpoints) {
-            Task line = LongStream.iterate(1_000 * seed, next -> next + 1).mapToObj(SmallLines::task).filter(one -> PlainExplorer.explore(one).work().exploredStates() > 300).findFirst().orElseThrow();
+            Task line = LongStream.iterate(1_000 * seed, next -> next + 1)
+                    .mapToObj(SmallLines::task)
+                    .filter(one -> PlainExplorer.explore(one).work().exploredStates() > 300)
+                    .findFirst()
+                    .orElseThrow();
             Task task = kind == Kind.PACKED ? UntimedTasks.of(line).orElse(COUNTERS) : line;
             WorkLimits portions = new WorkLimits(8 << (seed % 4), 64 << (seed % 5));
             world = new SearchSimulation(seed, task, 0, NODES, false, kind == Kind.FREE_SETS);
             world.space = new SmallSpace(
-                    kind == Kind.PACKED ? new PackedSpace(task, new PackedGraphs(task, Store.NONE), portions) : new ClockSetSpace(task, portions),
-                    1, 0, kind != Kind.PACKED && (kind == Kind.FREE_SETS || seed % 3 > 0), (_, _) -> Optional.empty());
+                    kind == Kind.PACKED
+                            ? new PackedSpace(task, new PackedGraphs(task, Store.NONE), portions)
+                            : new ClockSetSpace(task, portions),
+                    1,
+                    0,
+                    kind != Kind.PACKED && (kind == Kind.FREE_SETS || seed % 3 > 0),
+                    (_, _) -> Optional.empty());
             if (kind == Kind.WORDS) {
                 world.space = world.space.beginningWith(WordEncodings.last());
+            } else if (kind == Kind.ZONES) {
+                CheckOptions zones = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 0);
+                world.space = world.space.beginningWith(world.space.real().encodingFor(zones, new byte[0]));
             }
             world.checkpointMillis = betweenCheckpoints.toMillis();
             states = PlainExplorer.explore(task).work().exploredStates();
@@ -78,12 +97,14 @@ class RepairTest {
 
         /** Returns false if the search has ended first. */
         boolean runUntil(BooleanSupplier condition) {
-            world.timeline.runUntil(() -> condition.getAsBoolean() || attempt.outcome().isDone(), LIMIT);
+            world.timeline.runUntil(
+                    () -> condition.getAsBoolean() || attempt.outcome().isDone(), LIMIT);
             return !attempt.outcome().isDone() || attempt.outcome().isCompletedExceptionally();
         }
 
         boolean runToPart(double part) {
-            return runUntil(() -> attempt.progress().phase() != Progress.Phase.RESTORING && attempt.progress().states() >= part * states);
+            return runUntil(() -> attempt.progress().phase() != Progress.Phase.RESTORING
+                    && attempt.progress().states() >= part * states);
         }
 
         boolean runFor(int mostMillis) {
@@ -96,7 +117,8 @@ class RepairTest {
             Peer victim = group.remove(world.random.nextInt(group.size()));
             world.node(victim).disk.wipe();
             world.restart(world.node(victim));
-            List<Peer> others = world.peers.stream().filter(peer -> !group.contains(peer)).toList();
+            List<Peer> others =
+                    world.peers.stream().filter(peer -> !group.contains(peer)).toList();
             if (group.size() < 3 || world.random.nextBoolean()) {
                 group.add(others.get(world.random.nextInt(others.size())));
             }
@@ -112,8 +134,10 @@ class RepairTest {
         boolean finish() {
             world.awaitRightOutcome(attempt);
             world.timeline.runUntil(() -> false, Duration.ofMinutes(2));
-            assertThat(world.peers).allMatch(peer -> world.node(peer).memory().usedBytes() == 0, "has freed its memory");
-            return !world.coverage.refired.isEmpty(); }
+            assertThat(world.peers)
+                    .allMatch(peer -> world.node(peer).memory().usedBytes() == 0, "has freed its memory");
+            return !world.coverage.refired.isEmpty();
+        }
     }
 
     private static final Task COUNTERS = Task.of(Models.parse("""
@@ -177,17 +201,22 @@ class RepairTest {
         assertMostResume(seed -> {
             Search search = new Search(kind, seed, seed % 2 == 0 ? Duration.ofMillis(500) : Duration.ofDays(1));
             SplittableRandom random = search.world.random;
-            for (int fault = 1; fault <= 12 && (random.nextBoolean() || search.runToPart(fault / 12.0)) && search.runFor(2_000); fault++) {
+            for (int fault = 1;
+                    fault <= 12 && (random.nextBoolean() || search.runToPart(fault / 12.0)) && search.runFor(2_000);
+                    fault++) {
                 List<Peer> absent = List.of();
                 switch (random.nextInt(4)) {
                     case 0 -> search.lose();
                     case 1 -> absent = List.of(search.group.get(random.nextInt(search.group.size())));
                     case 2 -> search.world.losesBatches = true;
-                    default -> search.attempt.resize(search.world.peers.stream()
-                            .sorted(Comparator.comparing(peer -> !peer.equals(search.group.getFirst())))
-                            .map(peer -> new Assignment.Member(peer, 1)).toList());
+                    default ->
+                        search.attempt.resize(search.world.peers.stream()
+                                .sorted(Comparator.comparing(peer -> !peer.equals(search.group.getFirst())))
+                                .map(peer -> new Assignment.Member(peer, 1))
+                                .toList());
                 }
-                absent.forEach(peer -> search.world.node(peer).pause(Duration.ofSeconds(2).toNanos()));
+                absent.forEach(peer ->
+                        search.world.node(peer).pause(Duration.ofSeconds(2).toNanos()));
                 search.runFor(1_500);
                 search.group.removeAll(absent);
                 search.goOn();
@@ -198,46 +227,59 @@ class RepairTest {
     }
 
     /** With odd seeds the checkpoint's files turn out to be gone. A second loss follows while the first is repaired, or soon after. */
-@ParameterizedTest
-@EnumSource(names = {"SETS", "FREE_SETS", "WORDS"})
-void lostShardsComeFromTheLastCheckpointIfThatCanBeRead(Kind kind) {
-  Set<Coverage.Feature> reached = new HashSet<>();
-  assertMostResume(seed -> {
-    Search search = new Search(kind, seed, Duration.ofSeconds(1));
-    search.runToPart(0.5);
-    int commits = search.world.catalog.commits();
-    if (search.runUntil(() -> search.world.catalog.commits() > commits) && search.runFor(1_000)) {
-      search.lose();
-      for (Peer peer : seed % 2 == 1 ? search.group.subList(0, 2) : List.<Peer>of()) {
-        SimulatedDisk disk = search.world.node(peer).disk;
-        disk.names().stream().filter(name -> name.startsWith("states")).toList().forEach(disk::delete);
-      }
-      search.goOn();
-      if (search.runUntil(() -> search.world.coverage.lostShards.containsKey(2L)) && search.runFor(3_000)) { search.lose(); search.goOn(); }
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "FREE_SETS", "ZONES", "WORDS"})
+    void lostShardsComeFromTheLastCheckpointIfThatCanBeRead(Kind kind) {
+        Set<Coverage.Feature> reached = new HashSet<>();
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed, Duration.ofSeconds(1));
+            search.runToPart(0.5);
+            int commits = search.world.catalog.commits();
+            if (search.runUntil(() -> search.world.catalog.commits() > commits) && search.runFor(1_000)) {
+                search.lose();
+                for (Peer peer : seed % 2 == 1 ? search.group.subList(0, 2) : List.<Peer>of()) {
+                    SimulatedDisk disk = search.world.node(peer).disk;
+                    disk.names().stream()
+                            .filter(name -> name.startsWith("states"))
+                            .toList()
+                            .forEach(disk::delete);
+                }
+                search.goOn();
+                if (search.runUntil(() -> search.world.coverage.lostShards.containsKey(2L)) && search.runFor(3_000)) {
+                    search.lose();
+                    search.goOn();
+                }
+            }
+            boolean resumed = search.finish();
+            reached.addAll(search.world.coverage.reached);
+            return resumed;
+        });
+        assertThat(reached)
+                .contains(
+                        Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
     }
-    boolean resumed = search.finish();
-    reached.addAll(search.world.coverage.reached);
-    return resumed;
-  });
-  assertThat(reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
-}
 
-/** After a fault, a search saves once more before it counts. */
-@ParameterizedTest
-@EnumSource(names = {"SETS", "WORDS"})
-void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {
-  assertMostResume(seed -> {
-    Search search = new Search(kind, seed);
-    search.attempt.expectFaults();
-    for (int fault = 0; fault < 3 && search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.COUNTING) && search.runFor(300); fault++) {
-      search.lose();
-      search.goOn();
+    /** After a fault, a search saves once more before it counts. */
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "ZONES", "WORDS"})
+    void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed);
+            search.attempt.expectFaults();
+            for (int fault = 0;
+                    fault < 3
+                            && search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.COUNTING)
+                            && search.runFor(300);
+                    fault++) {
+                search.lose();
+                search.goOn();
+            }
+            return search.finish();
+        });
     }
-    return search.finish();
-  });
-}
 
-@Test void onlyTheShardsOfTheLostNodeAreMadeAgain() {
+    @Test
+    void onlyTheShardsOfTheLostNodeAreMadeAgain() {
         Search search = new Search(Kind.SETS, 13);
         search.runToPart(0.5);
         search.lose();
@@ -254,9 +296,11 @@ void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {
         search.group.forEach(peer -> search.world.node(peer).host.interrupt("run", 1));
 
         search.world.timeline.runUntil(() -> false, Duration.ofSeconds(5));
-        assertThat(search.group).allMatch(peer -> search.world.node(peer).memory().usedBytes() > 0);
+        assertThat(search.group)
+                .allMatch(peer -> search.world.node(peer).memory().usedBytes() > 0);
         search.world.timeline.runUntil(() -> false, Duration.ofSeconds(20));
-        assertThat(search.group).allMatch(peer -> search.world.node(peer).memory().usedBytes() == 0);
+        assertThat(search.group)
+                .allMatch(peer -> search.world.node(peer).memory().usedBytes() == 0);
     }
 
     @Test
@@ -286,6 +330,6 @@ void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {
             }
         }
         assertThat(failures).isEmpty();
-         assertThat(resumed).isGreaterThanOrEqualTo(SEEDS / 2);
+        assertThat(resumed).isGreaterThanOrEqualTo(SEEDS / 2);
     }
 }

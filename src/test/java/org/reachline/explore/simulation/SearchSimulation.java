@@ -1,8 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.explore.PastFaults;
-import org.reachline.explore.message.Envelope;
-import org.reachline.explore.message.SearchMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,7 +14,10 @@ import java.util.stream.IntStream;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.explore.PastFaults;
 import org.reachline.explore.group.SearchLimits;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.message.SearchMessage;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
@@ -48,9 +48,9 @@ final class SearchSimulation {
     long checkpointMillis;
 
     /** While this holds, half of all bundles of batches are lost. */
-boolean losesBatches;
+    boolean losesBatches;
 
-/** A test may replace them before it starts an attempt. */
+    /** A test may replace them before it starts an attempt. */
     SearchLimits limits;
 
     /** While there is one, each write of a file of states throws it. */
@@ -91,7 +91,8 @@ boolean losesBatches;
         uneven = random.nextBoolean();
         space = SmallSpace.of(task, bytesPerState, scouts, random);
         limits = new SearchLimits(
-                8 << random.nextInt(8), seed % 4 == 1 ? 1 << 9 : 1 << 20,
+                8 << random.nextInt(8),
+                seed % 4 == 1 ? 1 << 9 : 1 << 20,
                 2 << random.nextInt(4),
                 free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
@@ -111,14 +112,21 @@ boolean losesBatches;
     }
 
     /** Starts an attempt on some nodes, and leaves all faults and further attempts to the caller. */
-    Exploration startCalmly(List<Peer> group, List<Peer> spares) { return startCalmly(group, spares, PastFaults.NONE); }
+    Exploration startCalmly(List<Peer> group, List<Peer> spares) {
+        return startCalmly(group, spares, PastFaults.NONE);
+    }
 
-/** Does as the scheduler after a fault: the nodes that answer keep their tables, and the next attempt goes on with those. */
-Exploration startAfterFault(List<Peer> group) {
-  peers.stream().map(this::node).filter(SimulatedSearchNode::answers).forEach(node -> node.host.interrupt(RUN, attempt));
-  return startCalmly(group, peers.stream().filter(peer -> !group.contains(peer)).toList(), new PastFaults(true, Map.of())); }
+    /** Does as the scheduler after a fault: the nodes that answer keep their tables, and the next attempt goes on with those. */
+    Exploration startAfterFault(List<Peer> group) {
+        peers.stream()
+                .map(this::node)
+                .filter(SimulatedSearchNode::answers)
+                .forEach(node -> node.host.interrupt(RUN, attempt));
+        return startCalmly(
+                group, peers.stream().filter(peer -> !group.contains(peer)).toList(), new PastFaults(true, Map.of()));
+    }
 
-Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) {
+    Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) {
         faultsLeft = 0;
         CheckOptions options = new CheckOptions(
                 false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, checkpointMillis);
@@ -168,9 +176,12 @@ Exploration startCalmly(List<Peer> group, List<Peer> spares, PastFaults faults) 
         return nodes.get(peer);
     }
 
-    boolean drops(Envelope envelope) { return (losesBatches && envelope.message() instanceof SearchMessage.Bundle && random.nextBoolean()) || dropsMessage(); }
+    boolean drops(Envelope envelope) {
+        return (losesBatches && envelope.message() instanceof SearchMessage.Bundle && random.nextBoolean())
+                || dropsMessage();
+    }
 
-boolean dropsMessage() {
+    boolean dropsMessage() {
         boolean drops = faultsLeft > 0 && random.nextDouble() < dropChance;
         if (drops) {
             spendFault();
@@ -267,7 +278,16 @@ boolean dropsMessage() {
         SimulatedSearchNode leading = node(leader);
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
-                new Assignment(RUN, number, new byte[0], options, members, spares, () -> true, new PastFaults(number > 1, Map.of())), catalog.open(number));
+                new Assignment(
+                        RUN,
+                        number,
+                        new byte[0],
+                        options,
+                        members,
+                        spares,
+                        () -> true,
+                        new PastFaults(number > 1, Map.of())),
+                catalog.open(number));
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);

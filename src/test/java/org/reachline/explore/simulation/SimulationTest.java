@@ -38,7 +38,9 @@ class SimulationTest {
     /** In how many of a hundred runs each feature must be reached, which is about half of what is seen. */
     private static final Map<Coverage.Feature, Integer> LEAST_PERCENT = Map.ofEntries(
             Map.entry(Coverage.Feature.WORKED_IN_ROUNDS, 10),
-            Map.entry(Coverage.Feature.RESUMED, 12), Map.entry(Coverage.Feature.REPAIRED, 5), Map.entry(Coverage.Feature.RESENT_BATCHES, 2),
+            Map.entry(Coverage.Feature.RESUMED, 12),
+            Map.entry(Coverage.Feature.REPAIRED, 5),
+            Map.entry(Coverage.Feature.RESENT_BATCHES, 2),
             Map.entry(Coverage.Feature.GREW, 17),
             Map.entry(Coverage.Feature.SHRANK, 13),
             Map.entry(Coverage.Feature.REBALANCED, 12),

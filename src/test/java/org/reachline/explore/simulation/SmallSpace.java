@@ -187,7 +187,10 @@ record SmallSpace(
         return real.searchesBackward();
     }
 
-@Override public boolean restoresSingleShards() { return real.restoresSingleShards(); }
+    @Override
+    public boolean restoresSingleShards() {
+        return real.restoresSingleShards();
+    }
 
     /** Most owners swap at every turn, and put all their letters into files. */
     @Override

@@ -54,7 +54,10 @@ final class Attempt {
     /** Whether it is in the {@link ExpressLane}, and so holds no core. */
     boolean guest;
 
-    /** Whether an earlier leader started it, and this one has not yet heard how far it is. */
+    /** Whether it was suspended to get off a node, so that the next attempt follows at once. */
+boolean evacuated;
+
+/** Whether an earlier leader started it, and this one has not yet heard how far it is. */
     boolean unheard;
 
     /** Whether it may have taken over verdicts from another attempt. */

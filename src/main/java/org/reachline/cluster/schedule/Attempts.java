@@ -83,7 +83,7 @@ final class Attempts {
     }
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
-        run.freeTablesOutside(seats);
+        boolean hasTables = run.freeTablesOutside(seats);
         Attempt attempt = seat(run, numbering.next(), run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
@@ -93,8 +93,7 @@ final class Attempts {
                 && !run.retries.keepsBreaking();
         attempt.maySpill = shortages.maySpill(attempt);
         // A local check's first attempt may find what a killed process has left.
-        boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();
-        List<byte[]> saved = run.composes() ? List.of() : checkpoints.entries(run.task.name());
+        boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any() || hasTables; List<byte[]> saved = run.composes() ? List.of() : checkpoints.entries(run.task.name());
         AttemptSpec spec = new AttemptSpec(
                 run.task.payer().id(),
                 run.task.spec,
@@ -196,7 +195,8 @@ final class Attempts {
     void ended(Attempt attempt, TaskEnding ending) {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
-            case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
+            case TaskEnding.Interrupted _ when attempt.suspended() && attempt.evacuated -> stopKeepingTables(attempt);
+case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause, boolean ofFile) ->
                 broke(
                         attempt,

@@ -7,7 +7,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the nodes that are slow, and moves the work off them and off those that are being stopped. Such nodes still answer, so a
- * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now. Only a node that barely runs is not waited for.
+ * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now. The other members keep their tables.
+ * Only a node that barely runs, or a slow one in a large group, is not waited for.
  * Searches also leave a node whose disk is full, if others have room.
  */
 final class Evacuation {
@@ -22,7 +23,10 @@ final class Evacuation {
     /** A slower node takes longer to hand its states over than its group takes to repeat the work since the last checkpoint. */
     private static final double LEAST_TO_HAND_OVER = 0.12;
 
-    private static final long MOST_MILLIS_TO_REPEAT = 60_000;
+    /** So many nodes make the shards of one again sooner than a slow one saves them. */
+private static final int LEAST_NODES_TO_DROP_ONE = 16;
+
+private static final long MOST_MILLIS_TO_REPEAT = 60_000;
 
     private final Fleet fleet;
     private final Runs runs;
@@ -114,7 +118,9 @@ final class Evacuation {
         if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {
             replace(host, attempt, nowMillis);
         } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
-            restart(attempt, true);
+boolean cheaperToRepair = !host.leaving() && !attempt.maySpill && attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE && attempt.progress.states() > run.statesLeftBehind;
+run.statesLeftBehind = cheaperToRepair ? attempt.progress.states() : run.statesLeftBehind;
+restart(attempt, !cheaperToRepair);
         } else if (host.leaving() || (!run.leftASlowNode && worthLeaving(host, attempt, nowMillis))) {
             // Other phases lose their work. Nodes that are slow in turn must not keep a run from ending, so it does so
             // once.
@@ -164,9 +170,8 @@ final class Evacuation {
     private void restart(Attempt attempt, boolean hasStatesToSave) {
         attempt.run.history.interrupt();
         if (hasStatesToSave) {
-            attempts.suspend(attempt);
+            attempt.evacuated = true; attempts.suspend(attempt);
         } else {
-            attempt.run.retries.escaped();
             attempts.stopKeepingTables(attempt);
         }
     }

@@ -599,7 +599,7 @@ public final class Coordinator extends Actor {
 
     private void giveUp(RuntimeException cause) {
         List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals());
-        if (cause instanceof InterruptedAttemptException && !handle.suspending()) {
+        if (cause instanceof InterruptedAttemptException) {
             session.noteInterrupted();
         }
         leave();
@@ -618,7 +618,7 @@ public final class Coordinator extends Actor {
         contest.stop();
         endAfterCount();
         searching = false;
-        // After a fault, the workers wait to hear whether another attempt wants their tables.
+        // After a fault or a suspension, the workers wait to hear whether another attempt wants their tables.
         if (!session.isInterrupted()) {
             roster.dismissAll(() -> {});
         }

@@ -65,7 +65,7 @@ public final class SearchSession {
         return space.get();
     }
 
-    /** Notes that a fault is ending the attempt, so that its workers should keep their tables for the next. */
+    /** Notes that the attempt is ending before its search does, so that its workers should keep their tables for the next. */
     public void noteInterrupted() {
         interrupted = true;
     }

@@ -51,7 +51,7 @@ public sealed interface WaveOrder {
     /**
      * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
      *
-     * @param complete whether those shards are known to lack no state, so that only the counts may need repair
+     * @param complete whether those shards already have every successor of an expanded state, so that only the counts may need repair
      */
     record Refire(boolean complete) implements WaveOrder {}
 

@@ -35,7 +35,7 @@ public interface ShardRepair {
     /** Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
      * When they have settled after that too, each owner's counts are those of the states that it holds.
      *
-     * @param complete whether the lost shards have all their states back, so that no successor need be sent
+     * @param complete whether the lost shards already have every successor that would be sent
      */
     void refire(boolean complete);
 }

@@ -263,7 +263,7 @@ final class ShardOwner implements AutoCloseable {
         phase = next;
         if (next == WaveOrder.Phase.EXPAND && surviving != null) {
             repairing = false;
-            surviving.noteSearched();
+            surviving.noteExpanding();
         }
         if (rounds != null) {
             rounds.obey(next != WaveOrder.Phase.EXPAND);

@@ -40,6 +40,7 @@ final class SurvivingTables implements AutoCloseable {
     private BitSet whole = new BitSet();
 
     private boolean searched;
+private boolean holdsAtSave;
     private long busyNanos;
 
     SurvivingTables(MemoryShards shards, byte[] encoding) {
@@ -65,13 +66,14 @@ final class SurvivingTables implements AutoCloseable {
         next.past().sightings().forEach(sightings::add);
         assignment = next;
         links = nextLinks;
-        searched = false;
-        busyNanos = 0;
+        searched = false; holdsAtSave = false; busyNanos = 0;
         contained.clear();
         contained.addAll(next.past().contained());
     }
 
-    /** Notes that all owners have all their shards of this epoch. */
+    void noteExpanding() { holdsAtSave = false; noteSearched(); }
+
+/** Notes that all owners have all their shards of this epoch. */
     void noteSearched() {
         if (!searched) {
             searched = true;
@@ -80,8 +82,7 @@ final class SurvivingTables implements AutoCloseable {
     }
 
     void noteSaved(CheckpointId checkpoint) {
-        contained.add(checkpoint);
-    }
+        contained.add(checkpoint); holdsAtSave = true; }
 
     /** Takes note of what is being reported, since the report may be lost. */
     void record(WaveReport status) {
@@ -101,8 +102,7 @@ final class SurvivingTables implements AutoCloseable {
                 encoding,
                 last.map().function(),
                 last.epoch(),
-                links.self,
-                searched,
+                links.self, searched, holdsAtSave,
                 owned().toLongArray(),
                 whole.toLongArray(),
                 links.counts(),

@@ -62,6 +62,22 @@ class EvacuationTest {
         assertThat(cluster.attempts.getLast().group.members()).doesNotContain(slow.life());
     }
 
+@Test
+void aLargeSpreadSearchDropsASlowMemberWithoutSavingAndGoesOnWithItsTables() {
+  Simulation large = Simulation.settled(22);
+  large.submit("ann", options(16), List.of(SimulatedTask.of(0, 1e9)));
+  large.time.pass(15_000);
+  SimulatedNode slow = large.node(large.attempts.getLast().spec.members().getLast().peer());
+  setSpeed(slow, 0.3);
+
+  large.time.pass(3_000);
+
+  assertThat(large.attempts).hasSize(2);
+  assertThat(large.attempts.getLast().spec.afterFailure()).isTrue();
+  assertThat(large.attempts.getLast().resumedStates).as("what a checkpoint had").isZero();
+  assertThat(large.attempts.getLast().group.members()).doesNotContain(slow.life());
+}
+
     /** No checkpoint is due, so whatever the next attempt resumes from was saved for the move. */
     @ParameterizedTest
     @CsvSource({"0, true", "0, false", "3, true", "3, false"})

@@ -78,7 +78,6 @@ final class Coverage {
         REPAIRED,
         REPAIRED_FROM_A_CHECKPOINT,
         REPAIRED_WITHOUT_AN_UNREAD_FILE,
-        REPAIRED_AFTER_THE_SEARCH,
         RESENT_BATCHES
     }
 
@@ -163,10 +162,7 @@ final class Coverage {
                     lostShards.containsKey(attempt)
                             && !refired.contains(attempt)
                             && !load.readings().isEmpty());
-        } else if (order instanceof WaveOrder.Refire(boolean complete)) {
-            refired.add(attempt);
-            note(Feature.REPAIRED_AFTER_THE_SEARCH, complete);
-        }
+        } else if (order instanceof WaveOrder.Refire) { refired.add(attempt); }
     }
 
     private void seeWords(long attempt, WaveOrder order) {

@@ -259,7 +259,20 @@ class RepairTest {
                         Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
     }
 
-    /** After a fault, a search saves once more before it counts. */
+    @ParameterizedTest
+@EnumSource
+void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
+  for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+    Search search = new Search(kind, seed);
+    search.runToPart(0.4);
+    search.attempt.suspend();
+    if (search.runUntil(() -> false)) { search.group.removeFirst(); search.goOn(); }
+    // Packed states are loaded all together, and the checkpoint has more of them.
+    assertThat(search.finish() || kind == Kind.PACKED || search.attempts == 1).as("seed %d", seed).isTrue();
+  }
+}
+
+/** After a fault, a search saves once more before it counts. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "ZONES", "WORDS"})
     void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {

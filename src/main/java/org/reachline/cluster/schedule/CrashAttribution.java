@@ -24,8 +24,8 @@ final class CrashAttribution {
     static final int MOST_ENDED_NODES = 30;
 
     private static final int LOSSES_TO_SUSPECT = 2;
-    private static final int UNBLAMED_SHARED_LOSSES = 4;
     private static final int LOSSES_TO_PAUSE = 3;
+private static final int UNBLAMED_SHARED_LOSSES = 4;
     private static final int LOSSES_TO_TRY_OTHERS = 3;
 
     /** So many origins are not all bad. */
@@ -56,7 +56,10 @@ final class CrashAttribution {
 
     private final List<NodeLoss> losses = new ArrayList<>();
 
-    /** The same with the excused ones, which speak against their nodes though not against the work. */
+    /** Those of them that have hit other jobs too, or a group, which the faults of all its nodes hit. */
+private final Set<NodeLoss> shared = new HashSet<>();
+
+/** All losses with the excused ones, which speak against their nodes though not against the work. */
     private final ListMultimap<String, NodeLoss> setbacksByOrigin = ArrayListMultimap.create();
 
     /** The nodes that were told to stop under it, which is never its doing. */
@@ -71,10 +74,6 @@ final class CrashAttribution {
     private long shunsAnyUntilMillis = Long.MIN_VALUE;
     private long lostAtMillis;
     private long oldestLostMillis;
-
-    /** The losses that it has shared with other jobs, or that have hit its group, since it last got further or was excused. */
-    private int sharedLosses;
-
     private boolean lostAlone;
     private boolean anyTriedInVain;
 
@@ -95,26 +94,17 @@ final class CrashAttribution {
             if (!stoppedNodes.add(loss.node())) {
                 shun(loss);
             }
-        } else if (loss.failed()
-                || ((losses.isEmpty() || !oneEvent(losses.getLast(), loss)) && countsAgainstIt(loss, alone))) {
-            losses.add(loss);
+        } else if (loss.failed() || losses.isEmpty() || !oneEvent(losses.getLast(), loss)) {
+            losses.add(loss); if (!loss.failed() && (!alone || loss.jobs() > 1)) { shared.add(loss); }
             trail.add(loss, ageMillis);
             setbacksByOrigin.put(loss.origin(), loss);
             anyTriedInVain |= setbacksByOrigin.get(loss.origin()).size() >= LOSSES_TO_TRY_OTHERS;
             lostAlone = alone;
             lostAtMillis = loss.atMillis();
-            if (losses.size() >= LOSSES_TO_SUSPECT && (!confined() || lastOriginAloneFlaps())) {
+            if (losses.size() >= LOSSES_TO_SUSPECT && (!suspected() || lastOriginAloneFlaps())) {
                 shun(loss);
             }
         }
-    }
-
-    /**
-     * A silent loss that has hit other jobs too says little about this work. Nor does one in a group, which the faults of all its nodes hit. So
-     * the first few of those are passed over. Work that does end its nodes is still found out in a cluster where it never runs alone.
-     */
-    private boolean countsAgainstIt(NodeLoss loss, boolean alone) {
-        return (alone && loss.jobs() <= 1) || ++sharedLosses > UNBLAMED_SHARED_LOSSES;
     }
 
     /** Whether this work has most likely caused a loss that it was blamed for. */
@@ -132,7 +122,6 @@ final class CrashAttribution {
 
     /** A node was lost that ran nothing under suspicion, so nodes crash for other reasons. */
     void excuse(NodeLoss other) {
-        sharedLosses = 0;
         List<NodeLoss> excusable =
                 losses.stream().filter(loss -> other.failed() || !loss.failed()).toList();
         List<NodeLoss> alike = excusable.stream()
@@ -146,8 +135,7 @@ final class CrashAttribution {
         }
     }
 
-    void progressed() {
-        sharedLosses = 0;
+    void progressed() { shared.clear();
         losses.clear();
         setbacksByOrigin.clear();
         anyTriedInVain = false;
@@ -180,9 +168,15 @@ final class CrashAttribution {
     }
 
     /** Whether it is kept from the catalog's members. Silent losses that all have one origin speak only against that. */
-    boolean confined() {
-        return any()
-                && (endedANode()
+    boolean confined() { return suspected() && (endedANode() || blamedLosses() >= LOSSES_TO_SUSPECT); }
+
+/**
+ * A shared loss says little about this work, so the first few are not held against it. Work that does end its nodes is still found out in
+ * a cluster where it never runs alone.
+ */
+private int blamedLosses() { return losses.size() - (int) Math.min(UNBLAMED_SHARED_LOSSES, losses.stream().filter(shared::contains).count()); }
+
+private boolean suspected() { return any() && (endedANode()
                         || losses.stream().map(NodeLoss::origin).distinct().count() >= LOSSES_TO_SUSPECT);
     }
 
@@ -212,7 +206,7 @@ final class CrashAttribution {
 
     /** Returns the nodes on which the work may start now. With none, it waits. */
     List<WorkerHost> mayStartOn(List<WorkerHost> usable, int leastCores, int spread, Fleet fleet, long nowMillis) {
-        if (losses.size() >= LOSSES_TO_PAUSE && nowMillis - lostAtMillis < pauseMillis()) {
+        if (blamedLosses() >= LOSSES_TO_PAUSE && nowMillis - lostAtMillis < pauseMillis()) {
             return List.of();
         }
         List<WorkerHost> allowed = mayRunOn(usable, leastCores, spread, fleet, nowMillis);

@@ -1,5 +1,9 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.explore.shard.Shards;
+import java.util.Arrays;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.explore.shard.StateSpace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -86,8 +90,7 @@ class RepairTest {
                 world.space = world.space.beginningWith(world.space.real().encodingFor(zones, new byte[0]));
             }
             world.checkpointMillis = betweenCheckpoints.toMillis();
-            states = PlainExplorer.explore(task).work().exploredStates();
-            group = new ArrayList<>(world.peers.subList(0, NODES - 2));
+            states = kind == Kind.ZONES ? zonesOf(world.space) : PlainExplorer.explore(task).work().exploredStates(); group = new ArrayList<>(world.peers.subList(0, NODES - 2));
             attempt = world.startCalmly(group, world.peers.subList(NODES - 2, NODES));
         }
 
@@ -95,7 +98,14 @@ class RepairTest {
             this(kind, seed, Duration.ofDays(1));
         }
 
-        /** Returns false if the search has ended first. */
+        /** The progress of such a search counts zones, and not states. */
+private static long zonesOf(StateSpace space) {
+try (Shards alone = space.newShards(space.chooseEncoding(), new MemoryPool(SimulatedSearchNode.MEMORY_BYTES), 0)) {
+alone.assign(ShardMap.even(new byte[0], 1), 0); alone.addEntries();
+while (alone.expand()) { /* Each call expands some. */ }
+return Arrays.stream(alone.states()).sum(); } }
+
+/** Returns false if the search has ended first. */
         boolean runUntil(BooleanSupplier condition) {
             world.timeline.runUntil(
                     () -> condition.getAsBoolean() || attempt.outcome().isDone(), LIMIT);

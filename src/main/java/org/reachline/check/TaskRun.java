@@ -78,6 +78,9 @@ public interface TaskRun {
     /** Gives a planner's run another group with the same first member. A run whose cores others choose ignores it. */
     default void resize(List<Assignment.Member> members) {}
 
+    /** Makes a planner's composition save what it has found, and end as interrupted within seconds. */
+    default void suspendComposing() {}
+
     /** Says that the answer is no longer wanted. */
     void cancel();
 }

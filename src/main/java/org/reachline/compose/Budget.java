@@ -1,6 +1,8 @@
 package org.reachline.compose;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.ClaimSharing;
@@ -32,6 +34,19 @@ public interface Budget {
 
     /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
     default void lacksMemoryForPaths() {}
+
+    /** Returns what an earlier composition of the same task has saved, if this one is to go on from that. */
+    default Optional<SavedCount> savedCount() {
+        return Optional.empty();
+    }
+
+    /** Whether it is time for {@link #saveCount}. It is asked far more often than the budget is polled. */
+    default boolean wantsSavedCount() {
+        return false;
+    }
+
+    /** Takes the count so far, which must be copied during this call. There is none if the copy would be too large. */
+    default void saveCount(Supplier<Optional<SavedCount>> copy) {}
 
     /** Whether orders are tried before the work begins, which pays only on long tasks. No states are shown meanwhile. */
     default boolean seeksOrderFirst() {

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.MarkingProjection;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
@@ -42,7 +44,7 @@ public final class ComposedGraph {
 
     ComposedGraph(SymbolicTask task, Reachability reachability, List<Share> shares, Set<Integer> restored) {
         this.restored = restored;
-        edgesLeft = Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
+        edgesLeft = mostEdges(task);
         try {
             copy(task, reachability, shares);
         } catch (NoVerdictException failure) {
@@ -52,6 +54,28 @@ public final class ComposedGraph {
             }
             markings.clear();
         }
+    }
+
+    /** Returns a set of each configuration with its clocks, unless they are too large together. */
+    static Optional<List<MarkingDiagram>> copyOf(SymbolicTask task, ToIntFunction<SymbolicConfiguration> sets) {
+        List<MarkingDiagram> copies = new ArrayList<>();
+        long edgesLeft = mostEdges(task);
+        for (SymbolicConfiguration mode : task.modes) {
+            int set = sets.applyAsInt(mode);
+            if (set != Forest.EMPTY) {
+                DiagramWriter copy = withClocks(task, mode, set, edgesLeft).orElse(null);
+                if (copy == null) {
+                    return Optional.empty();
+                }
+                edgesLeft -= copy.edges();
+                copies.add(copy.finish(mode.index(), Kind.ALL));
+            }
+        }
+        return Optional.of(copies);
+    }
+
+    private static long mostEdges(SymbolicTask task) {
+        return Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
     }
 
     private void copy(SymbolicTask task, Reachability reachability, List<Share> shares) {
@@ -111,14 +135,18 @@ public final class ComposedGraph {
     }
 
     private Optional<Copy> copyStates(SymbolicTask task, SymbolicConfiguration mode, int set) {
+        return charge(withClocks(task, mode, set, edgesLeft)).map(writer -> new Copy(mode.index(), Kind.ALL, writer));
+    }
+
+    private static Optional<DiagramWriter> withClocks(
+            SymbolicTask task, SymbolicConfiguration mode, int set, long mostEdges) {
         List<PlaceGroup> groups = mode.layout().levels().stream()
                 .map(level -> new PlaceGroup(
                         IntStream.concat(placesOf(level), placesOf(level)).toArray(),
                         value -> Longs.concat(
                                 tokensOf(level.state(value)), level.state(value).clocks())))
                 .toList();
-        return charge(MarkingProjection.of(task.forest, set, groups, (_, value) -> value, edgesLeft))
-                .map(writer -> new Copy(mode.index(), Kind.ALL, writer));
+        return MarkingProjection.of(task.forest, set, groups, (_, value) -> value, mostEdges);
     }
 
     private Optional<DiagramWriter> charge(Optional<DiagramWriter> copy) {

@@ -38,6 +38,8 @@ final class CompositionAttempt {
 
     private final Workshop workshop;
     private final Meter meter;
+    private final CountSaver saver;
+    private @Nullable Reachability finished;
     private boolean judged;
     private @Nullable Reachability searching;
     private @Nullable SymbolicTask running;
@@ -57,9 +59,15 @@ final class CompositionAttempt {
 
     /** {@code poll} is called about every millisecond, and may block or throw. */
     CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll) {
+        this(workshop, poll, CountSaver.NONE);
+    }
+
+    CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll, CountSaver saver) {
         this.workshop = workshop;
+        this.saver = saver;
         meter = new Meter(workshop.pools(), () -> {
             estimateIfDue();
+            saveIfDue();
             poll.accept(this);
         });
     }
@@ -150,13 +158,15 @@ final class CompositionAttempt {
             List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter), meter);
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
             running = symbolic;
-            Reachability reachability = new Reachability(symbolic);
+            Reachability reachability = new Reachability(symbolic, saver);
             restoration.load(symbolic, reachability);
             searching = reachability;
             reachability.run();
             searching = null;
             estimate(reachability);
             searched = true;
+            finished = reachability;
+            reachability.saveIfDue();
             List<Share> shares = symbolic.modes.stream()
                     .map(mode -> restoration
                             .share(mode)
@@ -248,6 +258,12 @@ final class CompositionAttempt {
                 throw failure;
             }
             return Optional.empty();
+        }
+    }
+
+    private void saveIfDue() {
+        if (finished != null && !meter.inUpkeep()) {
+            finished.saveIfDue();
         }
     }
 

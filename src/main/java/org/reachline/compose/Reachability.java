@@ -21,12 +21,21 @@ final class Reachability {
     private final List<Forest.Root> states;
     private final List<TimeSaturation> closures;
     private final CountHistory history;
+    private final CountSaver saver;
+
+    /** Moments that an earlier count has found, until their configuration's first turn takes them in. */
+    private final List<Forest.Root> saved;
 
     Reachability(SymbolicTask task) {
-        this(task, new CountHistory(task.forest, false));
+        this(task, CountSaver.NONE);
     }
 
-    private Reachability(SymbolicTask task, CountHistory history) {
+    Reachability(SymbolicTask task, CountSaver saver) {
+        this(task, new CountHistory(task.forest, false), saver);
+    }
+
+    private Reachability(SymbolicTask task, CountHistory history, CountSaver saver) {
+        this.saver = saver;
         this.task = task;
         forest = task.forest;
         this.history = history;
@@ -34,8 +43,9 @@ final class Reachability {
         entered = task.holdEach(task::start);
         moments = task.holdEach(_ -> Forest.EMPTY);
         states = task.holdEach(_ -> Forest.EMPTY);
+        saved = task.holdEach(_ -> Forest.EMPTY);
         closures = task.modes.stream()
-                .map(mode -> new TimeSaturation(forest, mode.saturation(), history.milestonesOf(mode)))
+                .map(mode -> new TimeSaturation(forest, mode.saturation(), milestonesOf(mode)))
                 .toList();
     }
 
@@ -64,7 +74,7 @@ final class Reachability {
     /** Returns a number of moments that the task has at least. It may be called from within {@link #run}. */
     BigInteger known() {
         return task.modes.stream()
-                .map(mode -> task.counter.size(moments(mode)))
+                .map(mode -> task.counter.size(soFar(mode)))
                 .reduce(BigInteger.ZERO, BigInteger::add)
                 .max(task.counter.largestUnfinished());
     }
@@ -76,6 +86,43 @@ final class Reachability {
         history.add(mode, allMoments);
         paths.noteGap();
         passOn(mode);
+    }
+
+    /** Takes some reachable moments of a configuration, before {@link #run}. */
+    void beginWith(SymbolicConfiguration mode, int someMoments) {
+        saved.get(mode.index()).set(someMoments);
+        paths.noteGap();
+    }
+
+    /** Saves all moments if that is due. It has run. */
+    void saveIfDue() {
+        if (saver.isDue()) {
+            saver.save(task, this::moments, true);
+        }
+    }
+
+    private TimeSaturation.Milestones milestonesOf(SymbolicConfiguration mode) {
+        TimeSaturation.Milestones ofHistory = history.milestonesOf(mode);
+        return new TimeSaturation.Milestones() {
+            @Override
+            public boolean isDue() {
+                return saver.isDue() || ofHistory.isDue();
+            }
+
+            @Override
+            public void add(int set) {
+                if (saver.isDue()) {
+                    saver.save(task, any -> any.index() == mode.index() ? set : soFar(any), false);
+                }
+                if (ofHistory.isDue()) {
+                    ofHistory.add(set);
+                }
+            }
+        };
+    }
+
+    private int soFar(SymbolicConfiguration mode) {
+        return moments(mode) == Forest.EMPTY ? saved.get(mode.index()).get() : moments(mode);
     }
 
     void run() {
@@ -107,9 +154,9 @@ final class Reachability {
     private static void recount(SymbolicTask task, CountHistory history, Consumer<Reachability> search) {
         // A result that is remembered would skip the milestones on the way to it.
         task.forest.forgetResults();
-        Reachability again = new Reachability(task, history);
+        Reachability again = new Reachability(task, history, CountSaver.NONE);
         search.accept(again);
-        Stream.of(again.entered, again.moments, again.states)
+        Stream.of(again.entered, again.moments, again.states, again.saved)
                 .flatMap(List::stream)
                 .forEach(Forest.Root::close);
     }
@@ -126,12 +173,13 @@ final class Reachability {
     private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
         int arriving = news.stream()
                 .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
-                .reduce(entered(mode), forest::union);
+                .reduce(forest.union(entered(mode), saved.get(mode.index()).get()), forest::union);
+        saved.get(mode.index()).set(Forest.EMPTY);
         int known = moments(mode);
         if (forest.difference(arriving, known) == Forest.EMPTY) {
             return false;
         }
-        TimeSaturation.Milestones milestones = history.milestonesOf(mode);
+        TimeSaturation.Milestones milestones = milestonesOf(mode);
         if (milestones.isDue()) {
             milestones.add(forest.union(known, arriving));
         }

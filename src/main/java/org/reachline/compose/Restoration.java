@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.DiagramLoader;
+import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.KnownOrders;
 import org.reachline.compose.layout.Level;
@@ -23,9 +25,10 @@ import org.reachline.model.task.Share;
 import org.reachline.states.markings.DiagramLevel;
 import org.reachline.states.markings.MarkingDiagram;
 
-/** Gives one attempt the configurations whose states are known. One whose levels have changed is computed again. */
+/** Gives one attempt the configurations whose states are known, or the moments of a {@link SavedCount}. One whose levels have changed is computed again. */
 final class Restoration {
     private final Map<Integer, KeptStates.Known> known;
+    private final @Nullable SavedCount saved;
     private final Map<Integer, DiagramLevel[]> moments = new TreeMap<>();
     private final Map<Integer, Share> shares = new HashMap<>();
     private long unpackedBytes;
@@ -33,16 +36,28 @@ final class Restoration {
 
     Restoration(Map<Integer, KeptStates.Known> known) {
         this.known = known;
+        saved = null;
+    }
+
+    Restoration(SavedCount saved) {
+        known = Map.of();
+        this.saved = saved;
     }
 
     /** Returns the same levels, in the order of the known diagrams wherever that can be done. */
     List<LevelLayout> arrange(Model model, List<LevelLayout> layouts, Meter meter) {
-        known.forEach((index, own) -> moments.put(index, unpack(own.states().moments(), own, meter)));
+        known.forEach((index, own) -> moments.put(index, unpack(own.states().moments(), own.places(), meter)));
+        for (MarkingDiagram own : saved == null ? List.<MarkingDiagram>of() : saved.moments()) {
+            int places =
+                    model.configurations().get(own.configuration()).places().size();
+            moments.put(
+                    own.configuration(), unpack(own, IntStream.range(0, places).toArray(), meter));
+        }
         Map<Integer, List<int[]>> orders = new TreeMap<>();
         moments.forEach((index, levels) -> orders.put(
                 index, Arrays.stream(levels).map(DiagramLevel::places).toList()));
         List<LevelLayout> arranged = KnownOrders.follow(model, layouts, orders);
-        reordered = !arranged.equals(layouts);
+        reordered = saved == null && !arranged.equals(layouts);
         return arranged;
     }
 
@@ -54,11 +69,18 @@ final class Restoration {
     void load(SymbolicTask task, Reachability reachability) {
         moments.forEach((index, levels) -> {
             SymbolicConfiguration mode = task.modes.get(index);
-            KeptStates.Known own = requireNonNull(known.get(index));
-            if (fit(levels, mode.layout().levels())) {
+            if (!fit(levels, mode.layout().levels())) {
+                return;
+            }
+            if (saved != null && saved.complete()) {
+                reachability.restore(mode, Forest.EMPTY, load(task, mode, levels));
+            } else if (saved != null) {
+                reachability.beginWith(mode, load(task, mode, levels));
+            } else {
+                KeptStates.Known own = requireNonNull(known.get(index));
                 reachability.restore(
                         mode,
-                        load(task, mode, unpack(own.states().entered(), own, task.forest.meter)),
+                        load(task, mode, unpack(own.states().entered(), own.places(), task.forest.meter)),
                         load(task, mode, levels));
                 shares.put(index, own.share());
             }
@@ -68,8 +90,8 @@ final class Restoration {
         unpackedBytes = 0;
     }
 
-    private DiagramLevel[] unpack(MarkingDiagram diagram, KeptStates.Known own, Meter meter) {
-        return DiagramLevel.read(diagram, own.places(), bytes -> {
+    private DiagramLevel[] unpack(MarkingDiagram diagram, int[] places, Meter meter) {
+        return DiagramLevel.read(diagram, places, bytes -> {
             meter.allocate(bytes);
             unpackedBytes += bytes;
         });

@@ -54,6 +54,10 @@ final class VariableOrderRace {
     private final TaskLayouts layouts;
     private final Standings standings = new Standings();
     private Map<Integer, KeptStates.Known> known;
+
+    /** What an earlier composition had found in the favourite's layout. */
+    private @Nullable SavedCount saved;
+
     private int favourite;
     private int layoutsTried = 1;
     private long nextChallenge;
@@ -91,6 +95,17 @@ final class VariableOrderRace {
         nextChallenge = workshop.tuning().challengeWork();
         nextRaceAfresh = nextChallenge;
         nextKnockout = LongMath.saturatedMultiply(nextChallenge, KNOCKOUT_LATER);
+        budget.savedCount().ifPresent(this::goOnFrom);
+    }
+
+    /** Its layout has won the trials that were due until then, so those are not repeated. */
+    private void goOnFrom(SavedCount count) {
+        saved = count;
+        known = Map.of();
+        favourite = count.layout();
+        begun = true;
+        nextChallenge = Math.max(nextChallenge, LongMath.saturatedMultiply(count.work(), COMPONENTS_INTERVAL_GROWTH));
+        nextKnockout = Math.max(nextKnockout, nextChallenge);
     }
 
     Composition run() {
@@ -133,8 +148,10 @@ final class VariableOrderRace {
      * again, and the counts and verdicts are then given without that search. If the search was for time locks, it then comes last.
      */
     private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
-        Restoration restoration = new Restoration(known);
-        CompositionAttempt attempt = new CompositionAttempt(workshop, own -> pollFavourite(own, restoration));
+        Restoration restoration = newRestoration();
+        CountSaver saver =
+                new CountSaver(budget, favourite, saved == null ? 0 : saved.work(), saved != null && saved.complete());
+        CompositionAttempt attempt = new CompositionAttempt(workshop, own -> pollFavourite(own, restoration), saver);
         try {
             return attempt.run(task, meter -> layouts.build(favourite, meter, observer), restoration, scaledSharing());
         } catch (NoVerdictException failure) {
@@ -168,8 +185,8 @@ final class VariableOrderRace {
             }
         });
         try {
-            Composition partial = attempt.run(
-                    task, meter -> layouts.build(favourite, meter, (_, _) -> {}), new Restoration(known), claims);
+            Composition partial =
+                    attempt.run(task, meter -> layouts.build(favourite, meter, (_, _) -> {}), newRestoration(), claims);
             budget.interim(ofWholeTask(partial.outcome()), List.copyOf(components));
             return Optional.empty();
         } catch (Dismissed _) {
@@ -180,6 +197,10 @@ final class VariableOrderRace {
             }
             return attempt.waitingClaims(claims);
         }
+    }
+
+    private Restoration newRestoration() {
+        return saved == null ? new Restoration(known) : new Restoration(saved);
     }
 
     private ClaimSharing scaledSharing() {
@@ -204,6 +225,7 @@ final class VariableOrderRace {
             favourite = leader;
             // Known states would bring their own order back.
             known = Map.of();
+            saved = null;
             throw new Dismissed();
         }
     }

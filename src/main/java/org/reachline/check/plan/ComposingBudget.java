@@ -2,12 +2,15 @@ package org.reachline.check.plan;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
+import org.reachline.compose.SavedCount;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.ClaimSharing;
@@ -28,6 +31,7 @@ final class ComposingBudget implements Budget {
     private final CheckOptions options;
     private final LongSupplier workedMillis;
     private final TraceAllowance traces;
+    private CountCheckpoints checkpoints = CountCheckpoints.none();
     private volatile long moments;
     private volatile long countedStates = Long.MAX_VALUE;
     private volatile long mostShownStates = Long.MAX_VALUE;
@@ -56,6 +60,10 @@ final class ComposingBudget implements Budget {
         }
     }
 
+    void saveTo(CountCheckpoints keeper) {
+        checkpoints = keeper;
+    }
+
     /** See {@link Progress.Phase#COMPOSING}. Any thread may call it. */
     Progress progress() {
         boolean all = allKnown;
@@ -80,6 +88,7 @@ final class ComposingBudget implements Budget {
         allKnown = nextPollHasAll;
         Interruption.awaitEndOfPause();
         run.throwIfCancelled();
+        checkpoints.poll(workedMillis.getAsLong(), run.isSuspending());
         if (traces.isSpent(workedMillis.getAsLong())) {
             // The answer so far stands.
             throw new NoVerdictException(
@@ -118,6 +127,21 @@ final class ComposingBudget implements Budget {
     @Override
     public void lacksMemoryForPaths() {
         run.lackedRoomForPaths = true;
+    }
+
+    @Override
+    public Optional<SavedCount> savedCount() {
+        return checkpoints.takeEarlier();
+    }
+
+    @Override
+    public boolean wantsSavedCount() {
+        return checkpoints.isDue();
+    }
+
+    @Override
+    public void saveCount(Supplier<Optional<SavedCount>> copy) {
+        checkpoints.save(copy, workedMillis);
     }
 
     @Override

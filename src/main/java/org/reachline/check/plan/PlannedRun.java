@@ -64,6 +64,7 @@ final class PlannedRun implements TaskRun {
     private volatile @Nullable Exploration exploration;
     private volatile @Nullable ComposingBudget composition;
     private volatile boolean cancelled;
+private volatile boolean suspending;
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
     private @Nullable ComposedGraph composedGraph;
@@ -199,6 +200,10 @@ final class PlannedRun implements TaskRun {
         stopExploring();
     }
 
+@Override public void suspendComposing() { suspending = true; }
+
+boolean isSuspending() { return suspending; }
+
     /** Does some of the run's work, which is interrupted when the run is cancelled. */
     <T> T unlessCancelled(Supplier<T> work) {
         try {
@@ -237,13 +242,13 @@ final class PlannedRun implements TaskRun {
     }
 
     /** Says that the calling thread composes from now on. */
-    Budget beginComposing(Task task) {
+    Budget beginComposing(Task task, CountCheckpoints checkpoints) {
         ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
         if (options.method() == CheckOptions.Method.AUTO
                 && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {
             budget.showNoStates();
         }
-        composition = budget;
+        budget.saveTo(checkpoints); composition = budget;
         return budget;
     }
 

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.check.Answer;
+import org.reachline.compose.SavedCount;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.canonical.TaskBytes;
 import org.reachline.model.task.Outcome;
@@ -33,6 +34,7 @@ final class StoredResults implements AutoCloseable {
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COMPOSED = "composed 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] COUNT = "count 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private static final int PIECE_BYTES = 4 << 20;
@@ -118,6 +120,16 @@ final class StoredResults implements AutoCloseable {
     /** Blocks until it is stored. */
     void storeStage(Stage stage, StageReuse.KeptStage kept) {
         pieces.put(Bytes.concat(STAGE, stage.key()), Cbor.write(kept));
+    }
+
+    /** Returns the latest progress of a composition of this very task. */
+    Optional<SavedCount> count(byte[] task) {
+        return pieces.getLatest(Bytes.concat(COUNT, task)).map(bytes -> Cbor.read(bytes, SavedCount.class));
+    }
+
+    /** Blocks until it is stored. */
+    void storeCount(byte[] task, SavedCount count) {
+        pieces.put(Bytes.concat(COUNT, task), Cbor.write(count));
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */

@@ -1,5 +1,7 @@
 package org.reachline.check.plan;
 
+import org.reachline.compose.SavedCount;
+import java.util.function.Function;
 import com.google.common.collect.ContiguousSet;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +87,7 @@ final class TaskAnswerer {
                 CompletableFuture.supplyAsync(() -> remainder(task, options).stored(), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
-            Answer answer = answer(decoded, options, run);
+            Answer answer = answer(task, decoded, options, run);
             if (answer.outcome().complete()) {
                 // A time limit may fall while the store is at work.
                 run.showInterim(answer);
@@ -109,7 +111,11 @@ final class TaskAnswerer {
         }
     }
 
-    private Answer answer(Task task, CheckOptions options, PlannedRun run) {
+    private Answer answer(byte[] bytes, Task task, CheckOptions options, PlannedRun run) {
+CompletableFuture<Optional<SavedCount>> saved = run.role.composes() || options.method() == CheckOptions.Method.COMPOSE
+  ? CompletableFuture.supplyAsync(() -> OptionalWork.attempt("a saved composition", () -> results.count(bytes)), planners)
+  : CompletableFuture.completedFuture(Optional.empty());
+Function<Map<Integer, KeptStates.Known>, Answer> compose = known -> composeFrom(known, saved.join(), bytes, task, run);
         CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(
                 () -> OptionalWork.attempt(
                                 "the names of changed modules",
@@ -117,9 +123,9 @@ final class TaskAnswerer {
                         .orElse(Map.of()),
                 planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> composeFrom(Map.of(), task, run);
+            case COMPOSE -> compose.apply(Map.of());
             case EXPLORE, WORDS, ZONES, DIAGRAMS -> run.explore();
-            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run);
+            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run, compose);
         };
         Map<String, Long> newModules = lookUp.join();
         judged(task, answer);
@@ -177,11 +183,11 @@ final class TaskAnswerer {
         }
     }
 
-    private Answer answerUnlessKept(Task task, CheckOptions options, PlannedRun run) {
+    private Answer answerUnlessKept(Task task, CheckOptions options, PlannedRun run, Function<Map<Integer, KeptStates.Known>, Answer> compose) {
         Supplier<Map<Integer, KeptStates.Known>> knownStates =
                 run.role.composes() ? stages.lookUp(task, planners) : Map::of;
         Supplier<Answer> method =
-                () -> run.role.composes() ? composeFrom(knownStates.get(), task, run) : search(task, run);
+                () -> run.role.composes() ? compose.apply(knownStates.get()) : search(task, run);
         if (options.keepGraph() && !isKeptWhole(task)) {
             return method.get();
         }
@@ -235,12 +241,12 @@ final class TaskAnswerer {
     }
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
-    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Task task, PlannedRun run) {
-        Budget budget = run.beginComposing(task);
+    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Optional<SavedCount> saved, byte[] bytes, Task task, PlannedRun run) {
+Budget budget = run.beginComposing(task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
         try {
             return compose(task, known, run, budget);
         } catch (RuntimeException | VirtualMachineError failure) {
-            if (known.isEmpty() || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
+            if ((known.isEmpty() && saved.isEmpty()) || failure instanceof InterruptedAttemptException || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
                 throw failure;
             }
             Defects.note("a composition from stored states", failure);

@@ -140,6 +140,7 @@ public final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public void suspend() {
+        run.suspendComposing();
         var _ = exploration.thenAccept(Exploration::suspend);
     }
 

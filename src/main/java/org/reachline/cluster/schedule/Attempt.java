@@ -55,9 +55,9 @@ final class Attempt {
     boolean guest;
 
     /** Whether it was suspended to get off a node, so that the next attempt follows at once. */
-boolean evacuated;
+    boolean evacuated;
 
-/** Whether an earlier leader started it, and this one has not yet heard how far it is. */
+    /** Whether an earlier leader started it, and this one has not yet heard how far it is. */
     boolean unheard;
 
     /** Whether it may have taken over verdicts from another attempt. */

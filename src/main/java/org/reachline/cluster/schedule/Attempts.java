@@ -93,7 +93,8 @@ final class Attempts {
                 && !run.retries.keepsBreaking();
         attempt.maySpill = shortages.maySpill(attempt);
         // A local check's first attempt may find what a killed process has left.
-        boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any() || hasTables; List<byte[]> saved = run.composes() ? List.of() : checkpoints.entries(run.task.name());
+        boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any() || hasTables;
+        List<byte[]> saved = run.composes() ? List.of() : checkpoints.entries(run.task.name());
         AttemptSpec spec = new AttemptSpec(
                 run.task.payer().id(),
                 run.task.spec,
@@ -196,7 +197,7 @@ final class Attempts {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
             case TaskEnding.Interrupted _ when attempt.suspended() && attempt.evacuated -> stopKeepingTables(attempt);
-case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
+            case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause, boolean ofFile) ->
                 broke(
                         attempt,

@@ -25,7 +25,7 @@ final class CrashAttribution {
 
     private static final int LOSSES_TO_SUSPECT = 2;
     private static final int LOSSES_TO_PAUSE = 3;
-private static final int UNBLAMED_SHARED_LOSSES = 4;
+    private static final int UNBLAMED_SHARED_LOSSES = 4;
     private static final int LOSSES_TO_TRY_OTHERS = 3;
 
     /** So many origins are not all bad. */
@@ -57,9 +57,9 @@ private static final int UNBLAMED_SHARED_LOSSES = 4;
     private final List<NodeLoss> losses = new ArrayList<>();
 
     /** Those of them that have hit other jobs too, or a group, which the faults of all its nodes hit. */
-private final Set<NodeLoss> shared = new HashSet<>();
+    private final Set<NodeLoss> shared = new HashSet<>();
 
-/** All losses with the excused ones, which speak against their nodes though not against the work. */
+    /** All losses with the excused ones, which speak against their nodes though not against the work. */
     private final ListMultimap<String, NodeLoss> setbacksByOrigin = ArrayListMultimap.create();
 
     /** The nodes that were told to stop under it, which is never its doing. */
@@ -95,7 +95,10 @@ private final Set<NodeLoss> shared = new HashSet<>();
                 shun(loss);
             }
         } else if (loss.failed() || losses.isEmpty() || !oneEvent(losses.getLast(), loss)) {
-            losses.add(loss); if (!loss.failed() && (!alone || loss.jobs() > 1)) { shared.add(loss); }
+            losses.add(loss);
+            if (!loss.failed() && (!alone || loss.jobs() > 1)) {
+                shared.add(loss);
+            }
             trail.add(loss, ageMillis);
             setbacksByOrigin.put(loss.origin(), loss);
             anyTriedInVain |= setbacksByOrigin.get(loss.origin()).size() >= LOSSES_TO_TRY_OTHERS;
@@ -135,7 +138,8 @@ private final Set<NodeLoss> shared = new HashSet<>();
         }
     }
 
-    void progressed() { shared.clear();
+    void progressed() {
+        shared.clear();
         losses.clear();
         setbacksByOrigin.clear();
         anyTriedInVain = false;
@@ -168,15 +172,24 @@ private final Set<NodeLoss> shared = new HashSet<>();
     }
 
     /** Whether it is kept from the catalog's members. Silent losses that all have one origin speak only against that. */
-    boolean confined() { return suspected() && (endedANode() || blamedLosses() >= LOSSES_TO_SUSPECT); }
+    boolean confined() {
+        return suspected() && (endedANode() || blamedLosses() >= LOSSES_TO_SUSPECT);
+    }
 
-/**
- * A shared loss says little about this work, so the first few are not held against it. Work that does end its nodes is still found out in
- * a cluster where it never runs alone.
- */
-private int blamedLosses() { return losses.size() - (int) Math.min(UNBLAMED_SHARED_LOSSES, losses.stream().filter(shared::contains).count()); }
+    /**
+     * A shared loss says little about this work, so the first few are not held against it. Work that does end its nodes is still found out in
+     * a cluster where it never runs alone.
+     */
+    private int blamedLosses() {
+        return losses.size()
+                - (int) Math.min(
+                        UNBLAMED_SHARED_LOSSES,
+                        losses.stream().filter(shared::contains).count());
+    }
 
-private boolean suspected() { return any() && (endedANode()
+    private boolean suspected() {
+        return any()
+                && (endedANode()
                         || losses.stream().map(NodeLoss::origin).distinct().count() >= LOSSES_TO_SUSPECT);
     }
 

@@ -24,9 +24,12 @@ final class Evacuation {
     private static final double LEAST_TO_HAND_OVER = 0.12;
 
     /** So many nodes make the shards of one again sooner than a slow one saves them. */
-private static final int LEAST_NODES_TO_DROP_ONE = 16;
+    private static final int LEAST_NODES_TO_DROP_ONE = 16;
 
-private static final long MOST_MILLIS_TO_REPEAT = 60_000;
+    /** A younger composition starts again as quickly as it hands its count over. */
+    private static final long LEAST_COMPOSED_MILLIS = 5_000;
+
+    private static final long MOST_MILLIS_TO_REPEAT = 60_000;
 
     private final Fleet fleet;
     private final Runs runs;
@@ -118,19 +121,21 @@ private static final long MOST_MILLIS_TO_REPEAT = 60_000;
         if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {
             replace(host, attempt, nowMillis);
         } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
-boolean cheaperToRepair = !host.leaving() && !attempt.maySpill && attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE && attempt.progress.states() > run.statesLeftBehind;
-run.statesLeftBehind = cheaperToRepair ? attempt.progress.states() : run.statesLeftBehind;
-restart(attempt, !cheaperToRepair);
+            boolean cheaperToRepair = !host.leaving()
+                    && !attempt.maySpill
+                    && attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE
+                    && attempt.progress.states() > run.statesLeftBehind;
+            run.statesLeftBehind = cheaperToRepair ? attempt.progress.states() : run.statesLeftBehind;
+            restart(attempt, !cheaperToRepair);
         } else if (host.leaving() || (!run.leftASlowNode && worthLeaving(host, attempt, nowMillis))) {
-            // Other phases lose their work. Nodes that are slow in turn must not keep a run from ending, so it does so
+            // Other phases lose some of their work. Nodes that are slow in turn must not keep a run from ending, so it
+            // does so
             // once.
             run.leftASlowNode |= !host.leaving();
-            restart(
-                    attempt,
-                    !attempt.guest
-                            && !run.composes()
-                            && attempt.progress.states() > 0
-                            && phase != Progress.Phase.TRACING);
+            boolean worthSaving = phase == Progress.Phase.COMPOSING
+                    ? attempt.progress.cpuMillis() >= LEAST_COMPOSED_MILLIS
+                    : !run.composes() && attempt.progress.states() > 0 && phase != Progress.Phase.TRACING;
+            restart(attempt, !attempt.guest && worthSaving);
         }
     }
 
@@ -170,7 +175,8 @@ restart(attempt, !cheaperToRepair);
     private void restart(Attempt attempt, boolean hasStatesToSave) {
         attempt.run.history.interrupt();
         if (hasStatesToSave) {
-            attempt.evacuated = true; attempts.suspend(attempt);
+            attempt.evacuated = true;
+            attempts.suspend(attempt);
         } else {
             attempts.stopKeepingTables(attempt);
         }

@@ -147,14 +147,17 @@ final class Run {
     }
 
     /** Its next attempt is about to begin on some seats, so the tables on other nodes are of no use. Returns whether any were kept. */
-boolean freeTablesOutside(List<AttemptSeat> seats) { boolean kept = keepsTables;
+    boolean freeTablesOutside(List<AttemptSeat> seats) {
+        boolean kept = keepsTables;
         if (keepsTables) {
             Set<WorkerHost> group = seats.stream().map(AttemptSeat::host).collect(Collectors.toSet());
             formerHosts.stream()
                     .filter(host -> !group.contains(host))
                     .forEach(host -> host.send(new LeaderOrder.DropAttempt(task.name(), lastAttempt)));
         }
-        keepsTables = false; return kept; }
+        keepsTables = false;
+        return kept;
+    }
 
     boolean composes() {
         return lane != RunRole.SEARCH.lane();

@@ -79,7 +79,11 @@ final class SearchRepair {
                 assignment = new WaveOrder.Assign(assignment.epoch() + 1, assignment.owners(), assignment.map());
                 empty(() -> refire("nothing", false, then));
             } else {
-                refire("the last checkpoint", saved.manifest().index().searchEnded() || survivors.holdAt(saved.pointer().id()), then);
+                refire(
+                        "the last checkpoint",
+                        saved.manifest().index().searchEnded()
+                                || survivors.holdAt(saved.pointer().id()),
+                        then);
             }
         }));
     }

@@ -126,9 +126,13 @@ final class Survivors {
     }
 
     /** Whether none of them has expanded a state since the cut of a checkpoint. */
-boolean holdAt(CheckpointId checkpoint) { return tables.stream().allMatch(one -> one.holdsAtSave() && one.past().contained().getLast().equals(checkpoint)); }
+    boolean holdAt(CheckpointId checkpoint) {
+        return tables.stream()
+                .allMatch(one ->
+                        one.holdsAtSave() && one.past().contained().getLast().equals(checkpoint));
+    }
 
-/** Whether each of their shards holds at least what it held in a checkpoint. */
+    /** Whether each of their shards holds at least what it held in a checkpoint. */
     boolean contain(CheckpointId checkpoint) {
         int epoch = tables.stream().mapToInt(KeptShards::epoch).max().orElseThrow();
         return tables.stream()

@@ -40,7 +40,7 @@ final class SurvivingTables implements AutoCloseable {
     private BitSet whole = new BitSet();
 
     private boolean searched;
-private boolean holdsAtSave;
+    private boolean holdsAtSave;
     private long busyNanos;
 
     SurvivingTables(MemoryShards shards, byte[] encoding) {
@@ -66,14 +66,19 @@ private boolean holdsAtSave;
         next.past().sightings().forEach(sightings::add);
         assignment = next;
         links = nextLinks;
-        searched = false; holdsAtSave = false; busyNanos = 0;
+        searched = false;
+        holdsAtSave = false;
+        busyNanos = 0;
         contained.clear();
         contained.addAll(next.past().contained());
     }
 
-    void noteExpanding() { holdsAtSave = false; noteSearched(); }
+    void noteExpanding() {
+        holdsAtSave = false;
+        noteSearched();
+    }
 
-/** Notes that all owners have all their shards of this epoch. */
+    /** Notes that all owners have all their shards of this epoch. */
     void noteSearched() {
         if (!searched) {
             searched = true;
@@ -82,7 +87,9 @@ private boolean holdsAtSave;
     }
 
     void noteSaved(CheckpointId checkpoint) {
-        contained.add(checkpoint); holdsAtSave = true; }
+        contained.add(checkpoint);
+        holdsAtSave = true;
+    }
 
     /** Takes note of what is being reported, since the report may be lost. */
     void record(WaveReport status) {
@@ -102,7 +109,9 @@ private boolean holdsAtSave;
                 encoding,
                 last.map().function(),
                 last.epoch(),
-                links.self, searched, holdsAtSave,
+                links.self,
+                searched,
+                holdsAtSave,
                 owned().toLongArray(),
                 whole.toLongArray(),
                 links.counts(),

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 
 /** Work leaves the nodes that are slow or being stopped. */
@@ -62,21 +63,24 @@ class EvacuationTest {
         assertThat(cluster.attempts.getLast().group.members()).doesNotContain(slow.life());
     }
 
-@Test
-void aLargeSpreadSearchDropsASlowMemberWithoutSavingAndGoesOnWithItsTables() {
-  Simulation large = Simulation.settled(22);
-  large.submit("ann", options(16), List.of(SimulatedTask.of(0, 1e9)));
-  large.time.pass(15_000);
-  SimulatedNode slow = large.node(large.attempts.getLast().spec.members().getLast().peer());
-  setSpeed(slow, 0.3);
+    @Test
+    void aLargeSpreadSearchDropsASlowMemberWithoutSavingAndGoesOnWithItsTables() {
+        Simulation large = Simulation.settled(22);
+        large.submit("ann", options(16), List.of(SimulatedTask.of(0, 1e9)));
+        large.time.pass(15_000);
+        SimulatedNode slow =
+                large.node(large.attempts.getLast().spec.members().getLast().peer());
+        setSpeed(slow, 0.3);
 
-  large.time.pass(3_000);
+        large.time.pass(3_000);
 
-  assertThat(large.attempts).hasSize(2);
-  assertThat(large.attempts.getLast().spec.afterFailure()).isTrue();
-  assertThat(large.attempts.getLast().resumedStates).as("what a checkpoint had").isZero();
-  assertThat(large.attempts.getLast().group.members()).doesNotContain(slow.life());
-}
+        assertThat(large.attempts).hasSize(2);
+        assertThat(large.attempts.getLast().spec.afterFailure()).isTrue();
+        assertThat(large.attempts.getLast().resumedStates)
+                .as("what a checkpoint had")
+                .isZero();
+        assertThat(large.attempts.getLast().group.members()).doesNotContain(slow.life());
+    }
 
     /** No checkpoint is due, so whatever the next attempt resumes from was saved for the move. */
     @ParameterizedTest
@@ -112,6 +116,17 @@ void aLargeSpreadSearchDropsASlowMemberWithoutSavingAndGoesOnWithItsTables() {
             setSpeed(node, 1);
         }
         cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(2);
+    }
+
+    @Test
+    void aLongCompositionIsAskedToHandOverWhenItsNodeIsStopped() {
+        SimulatedAttempt attempt = start(0, SimulatedTask.composition(0, 100));
+
+        cluster.node(attempt.spec.members().getFirst().peer()).announceStop();
+        cluster.time.pass(2_000);
+
+        assertThat(attempt.ending()).isCompletedWithValue(new TaskEnding.Interrupted("suspended"));
         assertThat(cluster.attempts).hasSize(2);
     }
 

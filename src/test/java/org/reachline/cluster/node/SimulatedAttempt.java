@@ -26,7 +26,7 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * An attempt that prepares, composes, restores, searches and traces at the pace of its {@link SimulatedGroup}, takes checkpoints,
- * and suffers what happens to its members. Composing has no checkpoints, and starts over in each attempt.
+ * and suffers what happens to its members. Composing saves nothing here, and starts over in each attempt.
  */
 final class SimulatedAttempt implements Engine.Coordinator {
     private static final long STEP_MILLIS = 100;
@@ -240,6 +240,10 @@ final class SimulatedAttempt implements Engine.Coordinator {
         }
         if (raced && spec.role().composes() && simulation.compositionsEnd != null) {
             ending.complete(simulation.compositionsEnd);
+            return;
+        }
+        if (suspending && phase() == Phase.COMPOSING) {
+            ending.complete(new TaskEnding.Interrupted("suspended"));
             return;
         }
         if (traced && prelude.isEmpty()) {

@@ -162,7 +162,9 @@ final class Coverage {
                     lostShards.containsKey(attempt)
                             && !refired.contains(attempt)
                             && !load.readings().isEmpty());
-        } else if (order instanceof WaveOrder.Refire) { refired.add(attempt); }
+        } else if (order instanceof WaveOrder.Refire) {
+            refired.add(attempt);
+        }
     }
 
     private void seeWords(long attempt, WaveOrder order) {

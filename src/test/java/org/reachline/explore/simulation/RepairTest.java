@@ -1,14 +1,11 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.explore.shard.Shards;
-import java.util.Arrays;
-import org.reachline.platform.memory.MemoryPool;
-import org.reachline.explore.shard.StateSpace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -28,11 +25,14 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.encoding.PackedGraphs;
@@ -90,7 +90,10 @@ class RepairTest {
                 world.space = world.space.beginningWith(world.space.real().encodingFor(zones, new byte[0]));
             }
             world.checkpointMillis = betweenCheckpoints.toMillis();
-            states = kind == Kind.ZONES ? zonesOf(world.space) : PlainExplorer.explore(task).work().exploredStates(); group = new ArrayList<>(world.peers.subList(0, NODES - 2));
+            states = kind == Kind.ZONES
+                    ? zonesOf(world.space)
+                    : PlainExplorer.explore(task).work().exploredStates();
+            group = new ArrayList<>(world.peers.subList(0, NODES - 2));
             attempt = world.startCalmly(group, world.peers.subList(NODES - 2, NODES));
         }
 
@@ -99,13 +102,19 @@ class RepairTest {
         }
 
         /** The progress of such a search counts zones, and not states. */
-private static long zonesOf(StateSpace space) {
-try (Shards alone = space.newShards(space.chooseEncoding(), new MemoryPool(SimulatedSearchNode.MEMORY_BYTES), 0)) {
-alone.assign(ShardMap.even(new byte[0], 1), 0); alone.addEntries();
-while (alone.expand()) { /* Each call expands some. */ }
-return Arrays.stream(alone.states()).sum(); } }
+        private static long zonesOf(StateSpace space) {
+            try (Shards alone =
+                    space.newShards(space.chooseEncoding(), new MemoryPool(SimulatedSearchNode.MEMORY_BYTES), 0)) {
+                alone.assign(ShardMap.even(new byte[0], 1), 0);
+                alone.addEntries();
+                while (alone.expand()) {
+                    /* Each call expands some. */
+                }
+                return Arrays.stream(alone.states()).sum();
+            }
+        }
 
-/** Returns false if the search has ended first. */
+        /** Returns false if the search has ended first. */
         boolean runUntil(BooleanSupplier condition) {
             world.timeline.runUntil(
                     () -> condition.getAsBoolean() || attempt.outcome().isDone(), LIMIT);
@@ -270,19 +279,24 @@ return Arrays.stream(alone.states()).sum(); } }
     }
 
     @ParameterizedTest
-@EnumSource
-void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
-  for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
-    Search search = new Search(kind, seed);
-    search.runToPart(0.4);
-    search.attempt.suspend();
-    if (search.runUntil(() -> false)) { search.group.removeFirst(); search.goOn(); }
-    // Packed states are loaded all together, and the checkpoint has more of them.
-    assertThat(search.finish() || kind == Kind.PACKED || search.attempts == 1).as("seed %d", seed).isTrue();
-  }
-}
+    @EnumSource
+    void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+            Search search = new Search(kind, seed);
+            search.runToPart(0.4);
+            search.attempt.suspend();
+            if (search.runUntil(() -> false)) {
+                search.group.removeFirst();
+                search.goOn();
+            }
+            // Packed states are loaded all together, and the checkpoint has more of them.
+            assertThat(search.finish() || kind == Kind.PACKED || search.attempts == 1)
+                    .as("seed %d", seed)
+                    .isTrue();
+        }
+    }
 
-/** After a fault, a search saves once more before it counts. */
+    /** After a fault, a search saves once more before it counts. */
     @ParameterizedTest
     @EnumSource(names = {"SETS", "ZONES", "WORDS"})
     void nodesMayBeLostWhileTheStatesAreCounted(Kind kind) {

@@ -1,0 +1,87 @@
+package org.reachline.check.plan;
+
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.reachline.compose.SavedCount;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.platform.failure.OptionalWork;
+
+/**
+ * Keeps the progress of one long composition in the store, so that another node can go on from it. Used by the composing thread. All its
+ * times are that composition's work so far.
+ */
+final class CountCheckpoints {
+    /** A composition that ends sooner is cheap to repeat. */
+    static final long LEAST_MILLIS = 15_000;
+
+    /** Some phases never come to a point at which they could save. */
+    static final long HANDOVER_MILLIS = 3_000;
+
+    private static final int COMPOSING_PER_SAVING = 30;
+
+    private final Consumer<SavedCount> store;
+    private final Executor background;
+    private Optional<SavedCount> earlier;
+    private boolean due;
+    private long dueMillis = LEAST_MILLIS;
+
+    /** When it must end at the latest, once it has been told to hand over. */
+    private long endMillis = Long.MAX_VALUE;
+
+    /** {@code store} blocks until a count is stored. */
+    CountCheckpoints(Optional<SavedCount> earlier, Consumer<SavedCount> store, Executor background) {
+        this.earlier = earlier;
+        this.store = store;
+        this.background = background;
+    }
+
+    /** Returns one that keeps nothing. */
+    static CountCheckpoints none() {
+        return new CountCheckpoints(Optional.empty(), _ -> {}, Runnable::run);
+    }
+
+    /** Returns what an earlier composition has saved, but only once. So a composition that fails with that can be repeated without. */
+    Optional<SavedCount> takeEarlier() {
+        Optional<SavedCount> taken = earlier;
+        earlier = Optional.empty();
+        return taken;
+    }
+
+    boolean isDue() {
+        return due;
+    }
+
+    /** Throws {@link InterruptedAttemptException} once it has handed over, or cannot. */
+    void poll(long nowMillis, boolean handingOver) {
+        if (handingOver && endMillis == Long.MAX_VALUE) {
+            endMillis = nowMillis + HANDOVER_MILLIS;
+            dueMillis = nowMillis;
+        }
+        if (nowMillis >= endMillis) {
+            throw new InterruptedAttemptException("suspended");
+        }
+        due = nowMillis >= dueMillis;
+    }
+
+    void save(Supplier<Optional<SavedCount>> copy, LongSupplier clockMillis) {
+        boolean last = endMillis != Long.MAX_VALUE;
+        long startMillis = clockMillis.getAsLong();
+        // The copy polls too.
+        due = false;
+        dueMillis = Long.MAX_VALUE;
+        endMillis = last ? Long.MAX_VALUE - 1 : endMillis;
+        Executor thread = last ? Runnable::run : background;
+        copy.get()
+                .ifPresent(count ->
+                        thread.execute(() -> OptionalWork.run("saving a composition", () -> store.accept(count))));
+        long nowMillis = clockMillis.getAsLong();
+        if (last) {
+            endMillis = nowMillis;
+        } else if (endMillis == Long.MAX_VALUE) {
+            dueMillis = nowMillis + Math.max(LEAST_MILLIS, COMPOSING_PER_SAVING * (nowMillis - startMillis));
+        }
+    }
+}

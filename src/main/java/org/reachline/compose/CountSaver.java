@@ -1,0 +1,33 @@
+package org.reachline.compose;
+
+import java.util.function.ToIntFunction;
+
+/** Gives a {@link SavedCount} of one attempt to its {@link Budget}, whenever that asks for one and the diagrams allow it. */
+final class CountSaver {
+    /** That of a trial, whose progress nobody keeps. */
+    static final CountSaver NONE = new CountSaver(_ -> {}, 0, 0, false);
+
+    private final Budget budget;
+    private final int layout;
+    private final long earlierWork;
+    private boolean savedAll;
+
+    /** {@code savedAll} says that the attempt begins with a complete count. */
+    CountSaver(Budget budget, int layout, long earlierWork, boolean savedAll) {
+        this.budget = budget;
+        this.layout = layout;
+        this.earlierWork = earlierWork;
+        this.savedAll = savedAll;
+    }
+
+    boolean isDue() {
+        return !savedAll && budget.wantsSavedCount();
+    }
+
+    /** It makes no nodes, so it may be called in the middle of another operation. */
+    void save(SymbolicTask task, ToIntFunction<SymbolicConfiguration> moments, boolean complete) {
+        savedAll = complete;
+        budget.saveCount(() -> ComposedGraph.copyOf(task, moments)
+                .map(copies -> new SavedCount(layout, earlierWork + task.forest.meter.work(), complete, copies)));
+    }
+}

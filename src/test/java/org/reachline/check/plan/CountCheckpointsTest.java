@@ -1,0 +1,59 @@
+package org.reachline.check.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.reachline.compose.SavedCount;
+import org.reachline.explore.InterruptedAttemptException;
+
+class CountCheckpointsTest {
+    private static final SavedCount COUNT = new SavedCount(0, 1, false, List.of());
+
+    private final List<SavedCount> stored = new ArrayList<>();
+    private final List<Runnable> background = new ArrayList<>();
+    private final CountCheckpoints checkpoints = new CountCheckpoints(Optional.empty(), stored::add, background::add);
+
+    @Test
+    void aCountThatIsSlowToCopyIsSavedLessOften() {
+        checkpoints.poll(14_000, false);
+        assertThat(checkpoints.isDue()).isFalse();
+        checkpoints.poll(15_000, false);
+        assertThat(checkpoints.isDue()).isTrue();
+
+        checkpoints.save(() -> Optional.of(COUNT), List.of(15_000L, 17_000L).iterator()::next);
+
+        assertThat(background).hasSize(1);
+        checkpoints.poll(76_000, false);
+        assertThat(checkpoints.isDue()).isFalse();
+        checkpoints.poll(77_000, false);
+        assertThat(checkpoints.isDue()).isTrue();
+    }
+
+    @Test
+    void aHandoverEndsTheCompositionOnlyOnceItsCountIsStored() {
+        checkpoints.poll(6_000, true);
+        assertThat(checkpoints.isDue()).isTrue();
+
+        checkpoints.save(
+                () -> {
+                    checkpoints.poll(12_000, true);
+                    return Optional.of(COUNT);
+                },
+                () -> 12_000);
+
+        assertThat(stored).containsExactly(COUNT);
+        assertThatThrownBy(() -> checkpoints.poll(12_000, true)).isInstanceOf(InterruptedAttemptException.class);
+    }
+
+    @Test
+    void aCompositionThatCannotSaveEndsSoonAfterItIsToldToHandOver() {
+        checkpoints.poll(6_000, true);
+
+        assertThatThrownBy(() -> checkpoints.poll(6_000 + CountCheckpoints.HANDOVER_MILLIS, true))
+                .isInstanceOf(InterruptedAttemptException.class);
+    }
+}

@@ -6,7 +6,7 @@
  * as {@code words}, one by one ({@code untimed}) or on {@code disk}. The search keeps no predecessors. Workers only
  * report a marking for each goal that they meet, and {@code witness} finds the paths.
  *
- * <p>A lost worker takes with it what the others had sent. So after a fault all workers go back to the checkpoint, in a
- * new attempt.
+ * <p>A fault ends the attempt. The next goes on with the tables that are left, and makes the other shards again. If that is not
+ * possible, all workers go back to the checkpoint.
  */
 package org.reachline.explore;

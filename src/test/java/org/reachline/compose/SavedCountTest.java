@@ -18,6 +18,8 @@ import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
 import org.reachline.testing.ScaledModels;
+import org.reachline.tools.generate.family.Family;
+import org.reachline.tools.generate.line.LineText;
 
 class SavedCountTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 150);
@@ -31,6 +33,7 @@ class SavedCountTest {
         private final Optional<SavedCount> earlier;
         private final int every;
         private int chances;
+        private boolean counted;
 
         Saving(Optional<SavedCount> earlier, int every) {
             this.earlier = earlier;
@@ -41,13 +44,18 @@ class SavedCountTest {
         public void poll(long statesKnown) {}
 
         @Override
+        public void allStatesKnown() {
+            counted = true;
+        }
+
+        @Override
         public Optional<SavedCount> savedCount() {
             return earlier;
         }
 
         @Override
         public boolean wantsSavedCount() {
-            return ++chances >= every;
+            return ++chances >= every || counted;
         }
 
         @Override
@@ -94,17 +102,19 @@ class SavedCountTest {
     }
 
     @Test
-    void aCountThatIsCompleteIsNotRepeated() {
-        Task task = Task.of(Models.parse("""
-                module Lamp(on, off) { place lit = 1, dark  transition dim : lit[on, on + 2] -> dark  transition shine : dark[off, off + 1] -> lit }
-                configuration Hall { instance a : Lamp(17, 5)  instance b : Lamp(11, 19)  instance c : Lamp(23, 7)  instance d : Lamp(13, 29) }
-                """));
-        Saving first = new Saving(Optional.empty(), 1);
+    void aCountThatGoesOnFromALateOneTakesLessWorkThanAWholeOne() {
+        Task task = Task.of(Models.parse(LineText.alone(Family.SAFETY.design("Line", 1e8, 2))));
+        Saving first = new Saving(Optional.empty(), 2_000);
         Outcome whole = composer.compose(task, first).outcome();
-        Saving second = new Saving(Optional.of(first.counts.getLast()), 1);
+        SavedCount late = first.counts.stream()
+                .filter(count -> !count.complete())
+                .toList()
+                .getLast();
+        Saving second = new Saving(Optional.of(late), 2_000);
 
         assertThat(composer.compose(task, second).outcome().shares()).isEqualTo(whole.shares());
-        assertThat(first.counts).hasSizeGreaterThan(10);
-        assertThat(second.counts).isEmpty();
+        assertThat(late.complete()).isFalse();
+        assertThat(second.counts.getLast().work() - late.work())
+                .isLessThan(first.counts.getLast().work() * 3 / 4);
     }
 }

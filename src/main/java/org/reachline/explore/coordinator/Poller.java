@@ -14,7 +14,7 @@ import org.reachline.explore.message.WaveReport;
  *
  * <p>Workers answer a wave at different times, so equal counts in one wave prove nothing. But if all that had been sent
  * by one wave had been received by the wave before, then nothing was in flight between the two (Mattern's four-counter
- * method). A message that is lost is never sent again: the counts stop adding up, and the attempt ends.
+ * method). No message is sent again within an attempt. If one is lost, the counts stop adding up, and the attempt ends.
  */
 final class Poller {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(15);

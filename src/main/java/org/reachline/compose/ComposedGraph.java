@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.function.Supplier;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,9 +57,9 @@ public final class ComposedGraph {
         }
     }
 
-    /** Returns a set of each configuration with its clocks, unless they are too large together. */
-    static Optional<List<MarkingDiagram>> copyOf(SymbolicTask task, ToIntFunction<SymbolicConfiguration> sets) {
-        List<MarkingDiagram> copies = new ArrayList<>();
+    /** Returns a set of each configuration with its clocks, unless they are too large together. They are compressed when they are asked for. */
+static Optional<Supplier<List<MarkingDiagram>>> copyOf(SymbolicTask task, ToIntFunction<SymbolicConfiguration> sets) {
+        List<Copy> copies = new ArrayList<>();
         long edgesLeft = mostEdges(task);
         for (SymbolicConfiguration mode : task.modes) {
             int set = sets.applyAsInt(mode);
@@ -68,10 +69,10 @@ public final class ComposedGraph {
                     return Optional.empty();
                 }
                 edgesLeft -= copy.edges();
-                copies.add(copy.finish(mode.index(), Kind.ALL));
+                copies.add(new Copy(mode.index(), Kind.ALL, copy));
             }
         }
-        return Optional.of(copies);
+        return Optional.of(() -> copies.stream().map(Copy::finish).toList());
     }
 
     private static long mostEdges(SymbolicTask task) {

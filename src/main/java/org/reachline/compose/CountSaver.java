@@ -27,7 +27,7 @@ final class CountSaver {
     /** It makes no nodes, so it may be called in the middle of another operation. */
     void save(SymbolicTask task, ToIntFunction<SymbolicConfiguration> moments, boolean complete) {
         savedAll = complete;
-        budget.saveCount(() -> ComposedGraph.copyOf(task, moments)
-                .map(copies -> new SavedCount(layout, earlierWork + task.forest.meter.work(), complete, copies)));
+        long work = earlierWork + task.forest.meter.work();
+budget.saveCount(() -> ComposedGraph.copyOf(task, moments).map(copies -> () -> new SavedCount(layout, work, complete, copies.get())));
     }
 }

@@ -12,4 +12,7 @@ import org.reachline.states.markings.MarkingDiagram;
  * @param complete whether those are all moments
  * @param moments by configuration, in the form of {@link KeptStates}
  */
-public record SavedCount(int layout, long work, boolean complete, List<MarkingDiagram> moments) {}
+public record SavedCount(int layout, long work, boolean complete, List<MarkingDiagram> moments) {
+/** A count that has been copied out of its forest, and is not yet compressed. Any thread may finish it. */
+@FunctionalInterface public interface Draft { SavedCount finish(); }
+}

@@ -59,9 +59,9 @@ class SavedCountTest {
         }
 
         @Override
-        public void saveCount(Supplier<Optional<SavedCount>> copy) {
+        public void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {
             chances = 0;
-            counts.add(Cbor.read(Cbor.write(copy.get().orElseThrow()), SavedCount.class));
+            counts.add(Cbor.read(Cbor.write(copy.get().orElseThrow().finish()), SavedCount.class));
         }
     }
 

@@ -140,7 +140,7 @@ final class ComposingBudget implements Budget {
     }
 
     @Override
-    public void saveCount(Supplier<Optional<SavedCount>> copy) {
+    public void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {
         checkpoints.save(copy, workedMillis);
     }
 

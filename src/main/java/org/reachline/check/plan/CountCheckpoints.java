@@ -20,7 +20,7 @@ final class CountCheckpoints {
     /** Some phases never come to a point at which they could save. */
     static final long HANDOVER_MILLIS = 3_000;
 
-    private static final int COMPOSING_PER_SAVING = 30;
+    private static final int COMPOSING_PER_SAVING = 15;
 
     private final Consumer<SavedCount> store;
     private final Executor background;
@@ -66,7 +66,7 @@ final class CountCheckpoints {
         due = nowMillis >= dueMillis;
     }
 
-    void save(Supplier<Optional<SavedCount>> copy, LongSupplier clockMillis) {
+    void save(Supplier<Optional<SavedCount.Draft>> copy, LongSupplier clockMillis) {
         boolean last = endMillis != Long.MAX_VALUE;
         long startMillis = clockMillis.getAsLong();
         // The copy polls too.
@@ -76,7 +76,7 @@ final class CountCheckpoints {
         Executor thread = last ? Runnable::run : background;
         copy.get()
                 .ifPresent(count ->
-                        thread.execute(() -> OptionalWork.run("saving a composition", () -> store.accept(count))));
+                        thread.execute(() -> OptionalWork.run("saving a composition", () -> store.accept(count.finish()))));
         long nowMillis = clockMillis.getAsLong();
         if (last) {
             endMillis = nowMillis;

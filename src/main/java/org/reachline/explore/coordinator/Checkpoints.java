@@ -161,14 +161,14 @@ final class Checkpoints {
     }
 
     /** Begins a checkpoint of some owners' files, and returns their order. The manifest has all else. */
-    WaveOrder.Save begin(Manifest manifest, WaveOrder.Assign assignment, boolean searchEnded) {
+    WaveOrder.Save begin(Manifest manifest, WaveOrder.Assign assignment) {
         List<SearchParty> owners = assignment.owners();
         announced = false;
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
         draft = new Draft(
                 id,
-                manifest.withIndex(SnapshotIndex.of(id, assignment, searchEnded)),
+                manifest.withIndex(SnapshotIndex.of(id, assignment)),
                 owners,
                 new ArrayList<>(),
                 new ArrayList<>());

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.message.CheckpointId;
 import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +57,7 @@ final class SearchRepair {
     /** {@code then} gets the assignment that holds at the end. */
     void start(Consumer<WaveOrder.Assign> then) {
         Runnable repair = () -> plan.checkpoint()
-                .ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire("nothing", false, then)));
+                .ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire(null, then)));
         survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, repair), repair);
     }
 
@@ -77,22 +79,18 @@ final class SearchRepair {
             if (parts.ledger().anyUnread()) {
                 parts.ledger().forgetContained();
                 assignment = new WaveOrder.Assign(assignment.epoch() + 1, assignment.owners(), assignment.map());
-                empty(() -> refire("nothing", false, then));
+                empty(() -> refire(null, then));
             } else {
-                refire(
-                        "the last checkpoint",
-                        saved.manifest().index().searchEnded()
-                                || survivors.holdAt(saved.pointer().id()),
-                        then);
+                refire(saved.pointer().id(), then);
             }
         }));
     }
 
-    private void refire(String source, boolean complete, Consumer<WaveOrder.Assign> then) {
+    private void refire(@Nullable CheckpointId restored, Consumer<WaveOrder.Assign> then) {
         settleAfter(
                 assignment.owners(),
-                new WaveOrder.Refire(complete),
-                () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> end(source, then)));
+                new WaveOrder.Refire(restored),
+                () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> end(restored == null ? "nothing" : "the last checkpoint", then)));
     }
 
     private void end(String source, Consumer<WaveOrder.Assign> then) {

@@ -13,12 +13,11 @@ import org.reachline.explore.message.WaveOrder;
  * Tells which files of a checkpoint a repair must read.
  *
  * @param shardsByPrefix the shards of each owner, as {@link BitSet#toLongArray()} gives them, by the prefix of its snapshot's files
- * @param searchEnded whether no state was pending
  */
-record SnapshotIndex(Map<String, long[]> shardsByPrefix, boolean searchEnded) {
-    static final SnapshotIndex NONE = new SnapshotIndex(Map.of(), false);
+record SnapshotIndex(Map<String, long[]> shardsByPrefix) {
+    static final SnapshotIndex NONE = new SnapshotIndex(Map.of());
 
-    static SnapshotIndex of(CheckpointId checkpoint, WaveOrder.Assign assignment, boolean searchEnded) {
+    static SnapshotIndex of(CheckpointId checkpoint, WaveOrder.Assign assignment) {
         Map<String, long[]> shards = new TreeMap<>();
         List<SearchParty> owners = assignment.owners();
         for (int owner = 0; owner < owners.size(); owner++) {
@@ -26,7 +25,7 @@ record SnapshotIndex(Map<String, long[]> shardsByPrefix, boolean searchEnded) {
                     checkpoint.snapshotPrefix(owners.get(owner).number()),
                     assignment.map().shardsOf(owner).toLongArray());
         }
-        return new SnapshotIndex(shards, searchEnded);
+        return new SnapshotIndex(shards);
     }
 
     boolean mayHold(FileRange files, BitSet shards) {

@@ -125,12 +125,6 @@ final class Survivors {
         return lost;
     }
 
-    /** Whether none of them has expanded a state since the cut of a checkpoint. */
-    boolean holdAt(CheckpointId checkpoint) {
-        return tables.stream()
-                .allMatch(one ->
-                        one.holdsAtSave() && one.past().contained().getLast().equals(checkpoint));
-    }
 
     /** Whether each of their shards holds at least what it held in a checkpoint. */
     boolean contain(CheckpointId checkpoint) {

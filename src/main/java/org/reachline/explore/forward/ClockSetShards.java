@@ -93,7 +93,9 @@ final class ClockSetShards implements MemoryShards {
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
 
-    /** The shards of the latest repair. */
+    private BitSet owned = new BitSet();
+
+/** The shards of the latest repair. */
     private BitSet lost = new BitSet();
 
     private @Nullable SetRefiring refiring;
@@ -152,6 +154,8 @@ final class ClockSetShards implements MemoryShards {
             store.frontier.goOnAlone();
         }
         router.assign(map, self);
+BitSet gained = map.shardsOf(self); gained.andNot(owned); gained.stream().map(ShardFunction::groupOf).forEach(store.changes::noteGroup);
+owned = map.shardsOf(self);
         int[] owners =
                 seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
         // Each further seed within a stretch would only have the states after it searched once more.
@@ -240,9 +244,9 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void refire(boolean complete) {
-        refiring = complete || lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost);
-    }
+    public void refire(int checkpointsBack) { refiring = lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack); }
+
+@Override public void noteCheckpoint() { store.changes.noteCheckpoint(store.size()); }
 
     @Override
     public boolean settle() {
@@ -278,7 +282,9 @@ final class ClockSetShards implements MemoryShards {
         team.resize(threads);
         if (team.hasHelpers() && store.frontier.size() > 0) {
             collectIfDue();
-            untakenWork += team.search();
+            // Its threads note no single changes.
+IntStream.range(0, ShardFunction.GROUPS).forEach(store.changes::noteGroup);
+untakenWork += team.search();
             return true;
         }
         store.frontier.gather();

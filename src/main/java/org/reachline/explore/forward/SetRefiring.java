@@ -21,17 +21,16 @@ final class SetRefiring {
     private final VisitedCursor cursor;
     private final boolean[] hasLostShards = new boolean[ShardFunction.GROUPS];
 
-    SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost) {
+    SetRefiring(MarkingStore store, Expander expander, Router router, BitSet lost, int checkpointsBack) {
         graph = expander.graph;
         this.store = store;
         this.expander = expander;
         this.router = router;
         this.lost = lost;
         lost.stream().forEach(shard -> hasLostShards[ShardFunction.groupOf(shard)] = true);
-        cursor = new VisitedCursor(
-                store,
+        cursor = new VisitedCursor(store, graph.codec(),
                 group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP)
-                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP);
+                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP, checkpointsBack);
     }
 
     /** Fires the steps of a few markings, and returns the work. That is 0 if none was left. */

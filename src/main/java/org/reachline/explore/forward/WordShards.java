@@ -165,8 +165,7 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public void refire(boolean complete) {
-        refiring = expander.new Refiring(complete ? new BitSet() : lost);
+    public void refire(int checkpointsBack) { refiring = expander.new Refiring(lost);
     }
 
     @Override

@@ -8,7 +8,6 @@ package org.reachline.explore.message;
  *     that were begun in that epoch.
  * @param index its index among the owners of that epoch
  * @param searched whether it was told to expand in that epoch, which proves that all owners had their shards
- * @param holdsAtSave whether it has expanded nothing since it began its last checkpoint
  * @param owned the shards that it owned in that epoch, as {@link java.util.BitSet#toLongArray()} gives them
  * @param unmoved those of them that it already had when the epoch began, and under the same function
  * @param busyNanos how long it has worked in that epoch
@@ -21,7 +20,7 @@ public record KeptShards(
         int epoch,
         int index,
         boolean searched,
-        boolean holdsAtSave,
+        
         long[] owned,
         long[] unmoved,
         BatchCounts batches,

@@ -51,9 +51,9 @@ public sealed interface WaveOrder {
     /**
      * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
      *
-     * @param complete whether those shards already have every successor of an expanded state, so that only the counts may need repair
-     */
-    record Refire(boolean complete) implements WaveOrder {}
+     * @param restored the checkpoint from which those shards were loaded
+ */
+record Refire(@Nullable CheckpointId restored) implements WaveOrder {}
 
     /** Makes the first owner add the task's entry states. */
     record Begin() implements WaveOrder {}

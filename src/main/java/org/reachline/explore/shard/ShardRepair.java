@@ -10,7 +10,9 @@ import java.util.BitSet;
  * {@code journal/mending-a-search.md}.
  */
 public interface ShardRepair {
-    /** Whether it still holds its states in a form in which they can be searched. */
+    int NO_CHECKPOINT = Integer.MAX_VALUE;
+
+/** Whether it still holds its states in a form in which they can be searched. */
     default boolean canResume() {
         return true;
     }
@@ -35,7 +37,11 @@ public interface ShardRepair {
     /** Makes {@link ShardExchange#settle} fire the steps into the lost shards again. Entries may be added once all owners have settled.
      * When they have settled after that too, each owner's counts are those of the states that it holds.
      *
-     * @param complete whether the lost shards already have every successor that would be sent
-     */
-    void refire(boolean complete);
+     * @param checkpointsBack which of the {@link #noteCheckpoint noted} checkpoints the lost shards are from, where 1 is the last, or else {@link
+ *     #NO_CHECKPOINT}. States that were expanded before it may be left out.
+ */
+void refire(int checkpointsBack);
+
+/** Says that a snapshot is about to be taken, from which lost shards may be restored. */
+default void noteCheckpoint() {}
 }

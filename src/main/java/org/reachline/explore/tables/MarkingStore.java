@@ -37,6 +37,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     public final MarkingFrontier frontier;
     public final Grouping grouping;
+public final RecentChanges changes;
 
     /** Those of its own thread. */
     public final Visits visits;
@@ -74,7 +75,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         sets = graph.sets();
         unions = new UnionBatch(sets);
         frontier = new MarkingFrontier(words, memory);
-        grouping = new Grouping(graph);
+        grouping = new Grouping(graph); changes = new RecentChanges(memory);
         counts = new StateCounts(codec.nets().size());
         visits = new Visits(this, graph, counts);
     }

@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import org.reachline.states.symbolic.marking.MarkingCodec;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.ArrayDeque;
@@ -15,7 +16,9 @@ import org.reachline.states.symbolic.StateSets;
  */
 public final class VisitedCursor {
     private final MarkingStore store;
-    private final IntPredicate wantedGroups;
+    private final MarkingCodec codec;
+private final IntPredicate wantedGroups;
+private final int checkpointsBack;
     private final Deque<RecordQueue> queues;
 
     // The tables of the present group, and the cells that each had when the cursor began on it.
@@ -27,8 +30,8 @@ public final class VisitedCursor {
     private int slot;
     private int record;
 
-    /** It may leave out the groups that are not wanted. */
-    public VisitedCursor(MarkingStore store, IntPredicate wantedGroups) {
+    /** It may leave out the groups that are not wanted, and the markings that have no {@link RecentChanges} since some checkpoint. */
+public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups, int checkpointsBack) { this.codec = codec; this.checkpointsBack = checkpointsBack;
         this.store = store;
         this.wantedGroups = wantedGroups;
         queues = new ArrayDeque<>(store.frontier.queues());
@@ -47,7 +50,7 @@ public final class VisitedCursor {
                 table++;
                 slot = 0;
             } else {
-                if ((present.value(slot) & MarkingStore.QUEUED) == 0) {
+                if ((present.value(slot) & MarkingStore.QUEUED) == 0 && mayHaveChanged(group, present.cells, slot)) {
                     sources.add(present.cells, slot, present.value(slot));
                 }
                 slot += present.cellsPerSlot();
@@ -61,13 +64,16 @@ public final class VisitedCursor {
                 continue;
             }
             int at = queue.get(record++);
-            if (queue.first(at) != EMPTY && wantedGroups.test(ShardFunction.groupOf(queue.second(at)))) {
+            int own = ShardFunction.groupOf(queue.second(at));
+if (queue.first(at) != EMPTY && wantedGroups.test(own) && mayHaveChanged(own, queue.cells, at)) {
                 sources.add(queue.cells, at, queue.first(at));
             }
         }
     }
 
-    private boolean hasTable() {
+    private boolean mayHaveChanged(int ofGroup, int[] markings, int at) { return store.changes.mayHaveChanged(checkpointsBack, ofGroup, codec.hash(markings, at)); }
+
+private boolean hasTable() {
         while (table == tables.size() && group < ShardFunction.GROUPS) {
             group++;
             open();

@@ -192,7 +192,7 @@ final class PackedShards implements MemoryShards {
     }
 
     @Override
-    public void refire(boolean complete) {}
+    public void refire(int checkpointsBack) {}
 
     @Override
     public boolean settle() {

@@ -168,8 +168,7 @@ final class ShardOwner implements AutoCloseable {
                     forward().addEntries();
                 }
             }
-            case WaveOrder.Refire(boolean complete) ->
-                requireNonNull(surviving).shards.refire(complete);
+            case WaveOrder.Refire refire -> requireNonNull(surviving).refire(refire.restored());
             case WaveOrder.Load load -> load(load, exchange.owners());
             case WaveOrder.LoadParts(GraphManifest graph) ->
                 reader = new PartReader(
@@ -263,7 +262,7 @@ final class ShardOwner implements AutoCloseable {
         phase = next;
         if (next == WaveOrder.Phase.EXPAND && surviving != null) {
             repairing = false;
-            surviving.noteExpanding();
+            surviving.noteSearched();
         }
         if (rounds != null) {
             rounds.obey(next != WaveOrder.Phase.EXPAND);
@@ -548,8 +547,7 @@ final class ShardOwner implements AutoCloseable {
             forward().takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             forward().weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             CheckpointId id = new CheckpointId(session.attempt(), checkpoint);
-            if (surviving != null) {
-                surviving.noteSaved(id);
+            if (surviving != null && !session.isAlone(owners)) { surviving.noteSaved(id);
             }
             String prefix = id.snapshotPrefix(seat.number());
             boolean copied = !session.isAlone(owners);

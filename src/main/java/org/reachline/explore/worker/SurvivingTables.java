@@ -1,5 +1,7 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.shard.ShardRepair;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -33,14 +35,17 @@ final class SurvivingTables implements AutoCloseable {
 
     private final SightingLog sightings = new SightingLog();
     private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
-    private WaveOrder.@Nullable Assign assignment;
+    
+/** The checkpoints that these tables have had a part in, the latest first. */
+private final List<CheckpointId> saved = new ArrayList<>();
+
+private WaveOrder.@Nullable Assign assignment;
     private BatchLinks links = new BatchLinks(0, Batch.NO_OWNER, 0);
 
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
     private BitSet whole = new BitSet();
 
     private boolean searched;
-    private boolean holdsAtSave;
     private long busyNanos;
 
     SurvivingTables(MemoryShards shards, byte[] encoding) {
@@ -67,16 +72,12 @@ final class SurvivingTables implements AutoCloseable {
         assignment = next;
         links = nextLinks;
         searched = false;
-        holdsAtSave = false;
+        
         busyNanos = 0;
         contained.clear();
         contained.addAll(next.past().contained());
     }
 
-    void noteExpanding() {
-        holdsAtSave = false;
-        noteSearched();
-    }
 
     /** Notes that all owners have all their shards of this epoch. */
     void noteSearched() {
@@ -88,8 +89,10 @@ final class SurvivingTables implements AutoCloseable {
 
     void noteSaved(CheckpointId checkpoint) {
         contained.add(checkpoint);
-        holdsAtSave = true;
-    }
+        saved.addFirst(checkpoint); shards.noteCheckpoint(); }
+
+/** The lost shards have been loaded from a checkpoint, if there is one. */
+void refire(@Nullable CheckpointId restored) { int index = restored == null ? -1 : saved.indexOf(restored); shards.refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1); }
 
     /** Takes note of what is being reported, since the report may be lost. */
     void record(WaveReport status) {
@@ -111,7 +114,6 @@ final class SurvivingTables implements AutoCloseable {
                 last.epoch(),
                 links.self,
                 searched,
-                holdsAtSave,
                 owned().toLongArray(),
                 whole.toLongArray(),
                 links.counts(),

@@ -24,12 +24,12 @@ class CountCheckpointsTest {
         checkpoints.poll(15_000, false);
         assertThat(checkpoints.isDue()).isTrue();
 
-        checkpoints.save(() -> Optional.of(COUNT), List.of(15_000L, 17_000L).iterator()::next);
+        checkpoints.save(() -> Optional.of(() -> COUNT), List.of(15_000L, 17_000L).iterator()::next);
 
         assertThat(background).hasSize(1);
-        checkpoints.poll(76_000, false);
+        checkpoints.poll(46_000, false);
         assertThat(checkpoints.isDue()).isFalse();
-        checkpoints.poll(77_000, false);
+        checkpoints.poll(47_000, false);
         assertThat(checkpoints.isDue()).isTrue();
     }
 
@@ -41,7 +41,7 @@ class CountCheckpointsTest {
         checkpoints.save(
                 () -> {
                     checkpoints.poll(12_000, true);
-                    return Optional.of(COUNT);
+                    return Optional.of(() -> COUNT);
                 },
                 () -> 12_000);
 

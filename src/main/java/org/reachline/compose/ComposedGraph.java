@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import java.util.function.Supplier;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Forest;
@@ -29,6 +29,7 @@ import org.reachline.states.markings.PlaceGroup;
  */
 public final class ComposedGraph {
     private static final long MOST_EDGES = 8 << 20;
+    private static final long MOST_SAVED_EDGES = 32 << 20;
 
     private final List<Copy> markings = new ArrayList<>();
     private final Map<Integer, StateCopies> states = new HashMap<>();
@@ -45,7 +46,7 @@ public final class ComposedGraph {
 
     ComposedGraph(SymbolicTask task, Reachability reachability, List<Share> shares, Set<Integer> restored) {
         this.restored = restored;
-        edgesLeft = mostEdges(task);
+        edgesLeft = Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
         try {
             copy(task, reachability, shares);
         } catch (NoVerdictException failure) {
@@ -58,9 +59,11 @@ public final class ComposedGraph {
     }
 
     /** Returns a set of each configuration with its clocks, unless they are too large together. They are compressed when they are asked for. */
-static Optional<Supplier<List<MarkingDiagram>>> copyOf(SymbolicTask task, ToIntFunction<SymbolicConfiguration> sets) {
+    static Optional<Supplier<List<MarkingDiagram>>> copyOf(
+            SymbolicTask task, ToIntFunction<SymbolicConfiguration> sets) {
         List<Copy> copies = new ArrayList<>();
-        long edgesLeft = mostEdges(task);
+        // The composition goes on growing while the copy is compressed.
+        long edgesLeft = Math.min(MOST_SAVED_EDGES, task.forest.meter.headroom() / 2 / DiagramWriter.BYTES_PER_EDGE);
         for (SymbolicConfiguration mode : task.modes) {
             int set = sets.applyAsInt(mode);
             if (set != Forest.EMPTY) {
@@ -73,10 +76,6 @@ static Optional<Supplier<List<MarkingDiagram>>> copyOf(SymbolicTask task, ToIntF
             }
         }
         return Optional.of(() -> copies.stream().map(Copy::finish).toList());
-    }
-
-    private static long mostEdges(SymbolicTask task) {
-        return Math.min(MOST_EDGES, task.forest.meter.headroom() / DiagramWriter.BYTES_PER_EDGE);
     }
 
     private void copy(SymbolicTask task, Reachability reachability, List<Share> shares) {

@@ -28,6 +28,7 @@ final class CountSaver {
     void save(SymbolicTask task, ToIntFunction<SymbolicConfiguration> moments, boolean complete) {
         savedAll = complete;
         long work = earlierWork + task.forest.meter.work();
-budget.saveCount(() -> ComposedGraph.copyOf(task, moments).map(copies -> () -> new SavedCount(layout, work, complete, copies.get())));
+        budget.saveCount(() -> ComposedGraph.copyOf(task, moments)
+                .map(copies -> () -> new SavedCount(layout, work, complete, copies.get())));
     }
 }

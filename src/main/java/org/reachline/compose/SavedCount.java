@@ -13,6 +13,9 @@ import org.reachline.states.markings.MarkingDiagram;
  * @param moments by configuration, in the form of {@link KeptStates}
  */
 public record SavedCount(int layout, long work, boolean complete, List<MarkingDiagram> moments) {
-/** A count that has been copied out of its forest, and is not yet compressed. Any thread may finish it. */
-@FunctionalInterface public interface Draft { SavedCount finish(); }
+    /** A count that has been copied out of its forest, and is not yet compressed. Any thread may finish it. */
+    @FunctionalInterface
+    public interface Draft {
+        SavedCount finish();
+    }
 }

@@ -75,8 +75,8 @@ final class CountCheckpoints {
         endMillis = last ? Long.MAX_VALUE - 1 : endMillis;
         Executor thread = last ? Runnable::run : background;
         copy.get()
-                .ifPresent(count ->
-                        thread.execute(() -> OptionalWork.run("saving a composition", () -> store.accept(count.finish()))));
+                .ifPresent(count -> thread.execute(
+                        () -> OptionalWork.run("saving a composition", () -> store.accept(count.finish()))));
         long nowMillis = clockMillis.getAsLong();
         if (last) {
             endMillis = nowMillis;

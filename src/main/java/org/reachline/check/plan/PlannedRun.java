@@ -64,7 +64,7 @@ final class PlannedRun implements TaskRun {
     private volatile @Nullable Exploration exploration;
     private volatile @Nullable ComposingBudget composition;
     private volatile boolean cancelled;
-private volatile boolean suspending;
+    private volatile boolean suspending;
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
     private @Nullable ComposedGraph composedGraph;
@@ -200,9 +200,14 @@ private volatile boolean suspending;
         stopExploring();
     }
 
-@Override public void suspendComposing() { suspending = true; }
+    @Override
+    public void suspendComposing() {
+        suspending = true;
+    }
 
-boolean isSuspending() { return suspending; }
+    boolean isSuspending() {
+        return suspending;
+    }
 
     /** Does some of the run's work, which is interrupted when the run is cancelled. */
     <T> T unlessCancelled(Supplier<T> work) {
@@ -248,7 +253,8 @@ boolean isSuspending() { return suspending; }
                 && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {
             budget.showNoStates();
         }
-        budget.saveTo(checkpoints); composition = budget;
+        budget.saveTo(checkpoints);
+        composition = budget;
         return budget;
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.check.plan;
 
-import org.reachline.compose.SavedCount;
-import java.util.function.Function;
 import com.google.common.collect.ContiguousSet;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -17,6 +16,7 @@ import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
 import org.reachline.compose.Composition;
 import org.reachline.compose.KeptStates;
+import org.reachline.compose.SavedCount;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.model.Claim;
 import org.reachline.model.canonical.CanonicalTask;
@@ -112,10 +112,13 @@ final class TaskAnswerer {
     }
 
     private Answer answer(byte[] bytes, Task task, CheckOptions options, PlannedRun run) {
-CompletableFuture<Optional<SavedCount>> saved = run.role.composes() || options.method() == CheckOptions.Method.COMPOSE
-  ? CompletableFuture.supplyAsync(() -> OptionalWork.attempt("a saved composition", () -> results.count(bytes)), planners)
-  : CompletableFuture.completedFuture(Optional.empty());
-Function<Map<Integer, KeptStates.Known>, Answer> compose = known -> composeFrom(known, saved.join(), bytes, task, run);
+        CompletableFuture<Optional<SavedCount>> saved =
+                run.role.composes() || options.method() == CheckOptions.Method.COMPOSE
+                        ? CompletableFuture.supplyAsync(
+                                () -> OptionalWork.attempt("a saved composition", () -> results.count(bytes)), planners)
+                        : CompletableFuture.completedFuture(Optional.empty());
+        Function<Map<Integer, KeptStates.Known>, Answer> compose =
+                known -> composeFrom(known, saved.join(), bytes, task, run);
         CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(
                 () -> OptionalWork.attempt(
                                 "the names of changed modules",
@@ -183,11 +186,11 @@ Function<Map<Integer, KeptStates.Known>, Answer> compose = known -> composeFrom(
         }
     }
 
-    private Answer answerUnlessKept(Task task, CheckOptions options, PlannedRun run, Function<Map<Integer, KeptStates.Known>, Answer> compose) {
+    private Answer answerUnlessKept(
+            Task task, CheckOptions options, PlannedRun run, Function<Map<Integer, KeptStates.Known>, Answer> compose) {
         Supplier<Map<Integer, KeptStates.Known>> knownStates =
                 run.role.composes() ? stages.lookUp(task, planners) : Map::of;
-        Supplier<Answer> method =
-                () -> run.role.composes() ? compose.apply(knownStates.get()) : search(task, run);
+        Supplier<Answer> method = () -> run.role.composes() ? compose.apply(knownStates.get()) : search(task, run);
         if (options.keepGraph() && !isKeptWhole(task)) {
             return method.get();
         }
@@ -241,12 +244,16 @@ Function<Map<Integer, KeptStates.Known>, Answer> compose = known -> composeFrom(
     }
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
-    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Optional<SavedCount> saved, byte[] bytes, Task task, PlannedRun run) {
-Budget budget = run.beginComposing(task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
+    private Answer composeFrom(
+            Map<Integer, KeptStates.Known> known, Optional<SavedCount> saved, byte[] bytes, Task task, PlannedRun run) {
+        Budget budget = run.beginComposing(
+                task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
         try {
             return compose(task, known, run, budget);
         } catch (RuntimeException | VirtualMachineError failure) {
-            if ((known.isEmpty() && saved.isEmpty()) || failure instanceof InterruptedAttemptException || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
+            if ((known.isEmpty() && saved.isEmpty())
+                    || failure instanceof InterruptedAttemptException
+                    || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
                 throw failure;
             }
             Defects.note("a composition from stored states", failure);

@@ -66,13 +66,18 @@ record RepairPlan(Survivors survivors, Optional<Checkpoints.Saved> checkpoint, R
      */
     ShardMap deal(StateSpace space, List<SearchParty> owners) {
         List<SearchParty> newcomers = owners.subList(survivors.workers().size(), owners.size());
-        
+
         Manifest kept = survivors.asCheckpoint();
         Division division = space.under(kept.encoding())
                 .divideByWeight(
                         checkpoint.map(saved -> saved.manifest().weights()).orElse(List.of()))
                 .orElseGet(() -> Division.even(kept.shardFunction()));
-        return survivors.deal(owners, replacesLostOwners(owners) ? newcomers : owners, division); }
+        return survivors.deal(owners, replacesLostOwners(owners) ? newcomers : owners, division);
+    }
 
-boolean replacesLostOwners(List<SearchParty> owners) { return !Boolean.getBoolean("spreadlost") && checkpoint.isPresent() && owners.size() > survivors.workers().size() && owners.size() >= survivors.formerOwners(); }
+    boolean replacesLostOwners(List<SearchParty> owners) {
+        return checkpoint.isPresent()
+                && owners.size() > survivors.workers().size()
+                && owners.size() >= survivors.formerOwners();
+    }
 }

@@ -115,10 +115,16 @@ final class SearchController {
 
     /** Takes the place of {@link #start} if the first map is built around some survivors. */
     void repair(RepairPlan plan) {
-        phase = Progress.Phase.RESTORING; long sinceNanos = session.nanoTime(); new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> {
+        phase = Progress.Phase.RESTORING;
+        long sinceNanos = session.nanoTime();
+        new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> {
             spacing.recordRepaired();
-            // Newcomers that have taken the lost owners' places are busy catching up, which says nothing of the balance.
-balancer.adopt(last, plan.replacesLostOwners(last.owners()) ? session.nanoTime() - sinceNanos : 0, parts.ledger().busyNanos());
+            // Newcomers that have taken the lost owners' places are busy catching up, which says nothing of the
+            // balance.
+            balancer.adopt(
+                    last,
+                    plan.replacesLostOwners(last.owners()) ? session.nanoTime() - sinceNanos : 0,
+                    parts.ledger().busyNanos());
             searchRestored();
         });
     }
@@ -355,7 +361,8 @@ balancer.adopt(last, plan.replacesLostOwners(last.owners()) ? session.nanoTime()
         parts.checkpoints().announce();
         boolean handingOver = parts.handle().suspending();
         long askedNanos = session.nanoTime();
-        poller.settle(_ -> { // Until the cut, the workers took in their batches. That costs nothing more unless they had to
+        poller.settle(
+                _ -> { // Until the cut, the workers took in their batches. That costs nothing more unless they had to
                     // load for it.
                     long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
                     savedAsWanted = saveWanted;
@@ -367,8 +374,7 @@ balancer.adopt(last, plan.replacesLostOwners(last.owners()) ? session.nanoTime()
                                             : balancer.current().map().function(),
                                     handingOver);
                     parts.ledger().expectWriters(owners.size());
-                    WaveOrder.Save order =
-                            parts.checkpoints().begin(manifest, balancer.current());
+                    WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current());
                     parts.ledger().noteContained(new CheckpointId(session.attempt(), order.checkpoint()));
                     parts.waves().send(owners, order, _ -> {
                         if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {

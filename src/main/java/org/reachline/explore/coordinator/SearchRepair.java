@@ -1,12 +1,12 @@
 package org.reachline.explore.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import org.reachline.explore.message.CheckpointId;
 import com.google.common.base.Ascii;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.SearchPast;
 import org.reachline.explore.message.WaveOrder;
@@ -56,8 +56,8 @@ final class SearchRepair {
 
     /** {@code then} gets the assignment that holds at the end. */
     void start(Consumer<WaveOrder.Assign> then) {
-        Runnable repair = () -> plan.checkpoint()
-                .ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire(null, then)));
+        Runnable repair = () ->
+                plan.checkpoint().ifPresentOrElse(saved -> restore(saved, then), () -> empty(() -> refire(null, then)));
         survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, repair), repair);
     }
 
@@ -90,7 +90,10 @@ final class SearchRepair {
         settleAfter(
                 assignment.owners(),
                 new WaveOrder.Refire(restored),
-                () -> settleAfter(assignment.owners(), new WaveOrder.Begin(), () -> end(restored == null ? "nothing" : "the last checkpoint", then)));
+                () -> settleAfter(
+                        assignment.owners(),
+                        new WaveOrder.Begin(),
+                        () -> end(restored == null ? "nothing" : "the last checkpoint", then)));
     }
 
     private void end(String source, Consumer<WaveOrder.Assign> then) {

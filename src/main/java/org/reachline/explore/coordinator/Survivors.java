@@ -125,7 +125,6 @@ final class Survivors {
         return lost;
     }
 
-
     /** Whether each of their shards holds at least what it held in a checkpoint. */
     boolean contain(CheckpointId checkpoint) {
         int epoch = tables.stream().mapToInt(KeptShards::epoch).max().orElseThrow();

@@ -95,7 +95,7 @@ final class ClockSetShards implements MemoryShards {
 
     private BitSet owned = new BitSet();
 
-/** The shards of the latest repair. */
+    /** The shards of the latest repair. */
     private BitSet lost = new BitSet();
 
     private @Nullable SetRefiring refiring;
@@ -154,8 +154,10 @@ final class ClockSetShards implements MemoryShards {
             store.frontier.goOnAlone();
         }
         router.assign(map, self);
-BitSet gained = map.shardsOf(self); gained.andNot(owned); gained.stream().map(ShardFunction::groupOf).forEach(store.changes::noteGroup);
-owned = map.shardsOf(self);
+        BitSet gained = map.shardsOf(self);
+        gained.andNot(owned);
+        gained.stream().map(ShardFunction::groupOf).forEach(store.changes::noteGroup);
+        owned = map.shardsOf(self);
         int[] owners =
                 seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
         // Each further seed within a stretch would only have the states after it searched once more.
@@ -244,9 +246,14 @@ owned = map.shardsOf(self);
     }
 
     @Override
-    public void refire(int checkpointsBack) { refiring = lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack); }
+    public void refire(int checkpointsBack) {
+        refiring = lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack);
+    }
 
-@Override public void noteCheckpoint() { store.changes.noteCheckpoint(store.size()); }
+    @Override
+    public void noteCheckpoint() {
+        store.changes.noteCheckpoint(store.size());
+    }
 
     @Override
     public boolean settle() {
@@ -283,8 +290,8 @@ owned = map.shardsOf(self);
         if (team.hasHelpers() && store.frontier.size() > 0) {
             collectIfDue();
             // Its threads note no single changes.
-IntStream.range(0, ShardFunction.GROUPS).forEach(store.changes::noteGroup);
-untakenWork += team.search();
+            IntStream.range(0, ShardFunction.GROUPS).forEach(store.changes::noteGroup);
+            untakenWork += team.search();
             return true;
         }
         store.frontier.gather();

@@ -28,9 +28,12 @@ final class SetRefiring {
         this.router = router;
         this.lost = lost;
         lost.stream().forEach(shard -> hasLostShards[ShardFunction.groupOf(shard)] = true);
-        cursor = new VisitedCursor(store, graph.codec(),
+        cursor = new VisitedCursor(
+                store,
+                graph.codec(),
                 group -> lost.nextClearBit(group * ShardFunction.SHARDS_PER_GROUP)
-                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP, checkpointsBack);
+                        < (group + 1) * ShardFunction.SHARDS_PER_GROUP,
+                checkpointsBack);
     }
 
     /** Fires the steps of a few markings, and returns the work. That is 0 if none was left. */

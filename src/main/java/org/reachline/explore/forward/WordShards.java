@@ -165,7 +165,8 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public void refire(int checkpointsBack) { refiring = expander.new Refiring(lost);
+    public void refire(int checkpointsBack) {
+        refiring = expander.new Refiring(lost);
     }
 
     @Override

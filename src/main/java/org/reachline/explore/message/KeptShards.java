@@ -20,7 +20,7 @@ public record KeptShards(
         int epoch,
         int index,
         boolean searched,
-        
+
         long[] owned,
         long[] unmoved,
         BatchCounts batches,

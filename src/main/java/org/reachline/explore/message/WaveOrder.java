@@ -52,8 +52,8 @@ public sealed interface WaveOrder {
      * After that, and after any {@link Load}, makes each owner fire the steps into those shards again.
      *
      * @param restored the checkpoint from which those shards were loaded
- */
-record Refire(@Nullable CheckpointId restored) implements WaveOrder {}
+     */
+    record Refire(@Nullable CheckpointId restored) implements WaveOrder {}
 
     /** Makes the first owner add the task's entry states. */
     record Begin() implements WaveOrder {}

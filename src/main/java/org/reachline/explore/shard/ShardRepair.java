@@ -12,7 +12,7 @@ import java.util.BitSet;
 public interface ShardRepair {
     int NO_CHECKPOINT = Integer.MAX_VALUE;
 
-/** Whether it still holds its states in a form in which they can be searched. */
+    /** Whether it still holds its states in a form in which they can be searched. */
     default boolean canResume() {
         return true;
     }
@@ -38,10 +38,10 @@ public interface ShardRepair {
      * When they have settled after that too, each owner's counts are those of the states that it holds.
      *
      * @param checkpointsBack which of the {@link #noteCheckpoint noted} checkpoints the lost shards are from, where 1 is the last, or else {@link
- *     #NO_CHECKPOINT}. States that were expanded before it may be left out.
- */
-void refire(int checkpointsBack);
+     *     #NO_CHECKPOINT}. States that were expanded before it may be left out.
+     */
+    void refire(int checkpointsBack);
 
-/** Says that a snapshot is about to be taken, from which lost shards may be restored. */
-default void noteCheckpoint() {}
+    /** Says that a snapshot is about to be taken, from which lost shards may be restored. */
+    default void noteCheckpoint() {}
 }

@@ -37,7 +37,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     public final MarkingFrontier frontier;
     public final Grouping grouping;
-public final RecentChanges changes;
+    public final RecentChanges changes;
 
     /** Those of its own thread. */
     public final Visits visits;
@@ -75,7 +75,8 @@ public final RecentChanges changes;
         sets = graph.sets();
         unions = new UnionBatch(sets);
         frontier = new MarkingFrontier(words, memory);
-        grouping = new Grouping(graph); changes = new RecentChanges(memory);
+        grouping = new Grouping(graph);
+        changes = new RecentChanges(memory);
         counts = new StateCounts(codec.nets().size());
         visits = new Visits(this, graph, counts);
     }

@@ -1,12 +1,13 @@
 package org.reachline.explore.tables;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.StateSets;
-import java.util.List;
 import org.reachline.states.symbolic.marking.MarkingCodec;
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * Tells which markings of a store may have gained visited states since each of its last two checkpoints. It errs only towards yes. It costs
  * nothing until the first checkpoint is noted, and then half a byte for each marking. One thread changes it at a time.
@@ -39,7 +40,8 @@ public final class RecentChanges {
         if (periods.size() == PERIODS) {
             memory.free(periods.removeLast().markings());
         }
-        int words = Integer.highestOneBit(Math.clamp(2 * markings / MARKINGS_PER_WORD, FEWEST_WORDS, Integer.MAX_VALUE / Long.SIZE));
+        int words = Integer.highestOneBit(
+                Math.clamp(2 * markings / MARKINGS_PER_WORD, FEWEST_WORDS, Integer.MAX_VALUE / Long.SIZE));
         periods.addFirst(new Period(memory.newLongs(words), new BitSet()));
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.explore.tables;
 
-import org.reachline.states.symbolic.marking.MarkingCodec;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
  * Goes through the visited sets of a store, while other markings are added to it. It shows each marking that was there at the start at
@@ -17,8 +17,8 @@ import org.reachline.states.symbolic.StateSets;
 public final class VisitedCursor {
     private final MarkingStore store;
     private final MarkingCodec codec;
-private final IntPredicate wantedGroups;
-private final int checkpointsBack;
+    private final IntPredicate wantedGroups;
+    private final int checkpointsBack;
     private final Deque<RecordQueue> queues;
 
     // The tables of the present group, and the cells that each had when the cursor began on it.
@@ -31,7 +31,9 @@ private final int checkpointsBack;
     private int record;
 
     /** It may leave out the groups that are not wanted, and the markings that have no {@link RecentChanges} since some checkpoint. */
-public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups, int checkpointsBack) { this.codec = codec; this.checkpointsBack = checkpointsBack;
+    public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wantedGroups, int checkpointsBack) {
+        this.codec = codec;
+        this.checkpointsBack = checkpointsBack;
         this.store = store;
         this.wantedGroups = wantedGroups;
         queues = new ArrayDeque<>(store.frontier.queues());
@@ -65,15 +67,17 @@ public VisitedCursor(MarkingStore store, MarkingCodec codec, IntPredicate wanted
             }
             int at = queue.get(record++);
             int own = ShardFunction.groupOf(queue.second(at));
-if (queue.first(at) != EMPTY && wantedGroups.test(own) && mayHaveChanged(own, queue.cells, at)) {
+            if (queue.first(at) != EMPTY && wantedGroups.test(own) && mayHaveChanged(own, queue.cells, at)) {
                 sources.add(queue.cells, at, queue.first(at));
             }
         }
     }
 
-    private boolean mayHaveChanged(int ofGroup, int[] markings, int at) { return store.changes.mayHaveChanged(checkpointsBack, ofGroup, codec.hash(markings, at)); }
+    private boolean mayHaveChanged(int ofGroup, int[] markings, int at) {
+        return store.changes.mayHaveChanged(checkpointsBack, ofGroup, codec.hash(markings, at));
+    }
 
-private boolean hasTable() {
+    private boolean hasTable() {
         while (table == tables.size() && group < ShardFunction.GROUPS) {
             group++;
             open();

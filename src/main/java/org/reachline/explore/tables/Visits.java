@@ -68,10 +68,14 @@ public final class Visits {
         searches.end(count);
         sets.addAll(known, offered, count);
         for (int index = 0; index < count; index++) {
-            store.tableOf(shards[index]).setValue(slots[index], known[index]); } listFresh(queue, count); store.changes.note(fresh, codec); }
+            store.tableOf(shards[index]).setValue(slots[index], known[index]);
+        }
+        listFresh(queue, count);
+        store.changes.note(fresh, codec);
+    }
 
-/**
- * Takes the markings that a port has taken. If another thread adds to a pending set meanwhile, its marking goes back into the
+    /**
+     * Takes the markings that a port has taken. If another thread adds to a pending set meanwhile, its marking goes back into the
      * frontier, with the larger visited set.
      */
     public void visit(SharedFrontier.Port port) {

@@ -547,7 +547,8 @@ final class ShardOwner implements AutoCloseable {
             forward().takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             forward().weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             CheckpointId id = new CheckpointId(session.attempt(), checkpoint);
-            if (surviving != null && !session.isAlone(owners)) { surviving.noteSaved(id);
+            if (surviving != null && !session.isAlone(owners)) {
+                surviving.noteSaved(id);
             }
             String prefix = id.snapshotPrefix(seat.number());
             boolean copied = !session.isAlone(owners);

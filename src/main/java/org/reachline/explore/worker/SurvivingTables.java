@@ -1,11 +1,10 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.shard.ShardRepair;
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.SightingLog;
 import org.reachline.platform.concurrent.Interruption;
 
@@ -35,11 +35,11 @@ final class SurvivingTables implements AutoCloseable {
 
     private final SightingLog sightings = new SightingLog();
     private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
-    
-/** The checkpoints that these tables have had a part in, the latest first. */
-private final List<CheckpointId> saved = new ArrayList<>();
 
-private WaveOrder.@Nullable Assign assignment;
+    /** The checkpoints that these tables have had a part in, the latest first. */
+    private final List<CheckpointId> saved = new ArrayList<>();
+
+    private WaveOrder.@Nullable Assign assignment;
     private BatchLinks links = new BatchLinks(0, Batch.NO_OWNER, 0);
 
     /** The shards that it is known to hold whole. Those that it is being handed are not yet among them. */
@@ -72,12 +72,11 @@ private WaveOrder.@Nullable Assign assignment;
         assignment = next;
         links = nextLinks;
         searched = false;
-        
+
         busyNanos = 0;
         contained.clear();
         contained.addAll(next.past().contained());
     }
-
 
     /** Notes that all owners have all their shards of this epoch. */
     void noteSearched() {
@@ -89,10 +88,15 @@ private WaveOrder.@Nullable Assign assignment;
 
     void noteSaved(CheckpointId checkpoint) {
         contained.add(checkpoint);
-        saved.addFirst(checkpoint); shards.noteCheckpoint(); }
+        saved.addFirst(checkpoint);
+        shards.noteCheckpoint();
+    }
 
-/** The lost shards have been loaded from a checkpoint, if there is one. */
-void refire(@Nullable CheckpointId restored) { int index = restored == null ? -1 : saved.indexOf(restored); shards.refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1); }
+    /** The lost shards have been loaded from a checkpoint, if there is one. */
+    void refire(@Nullable CheckpointId restored) {
+        int index = restored == null ? -1 : saved.indexOf(restored);
+        shards.refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
+    }
 
     /** Takes note of what is being reported, since the report may be lost. */
     void record(WaveReport status) {

@@ -24,7 +24,8 @@ class CountCheckpointsTest {
         checkpoints.poll(15_000, false);
         assertThat(checkpoints.isDue()).isTrue();
 
-        checkpoints.save(() -> Optional.of(() -> COUNT), List.of(15_000L, 17_000L).iterator()::next);
+        checkpoints.save(
+                () -> Optional.of(() -> COUNT), List.of(15_000L, 17_000L).iterator()::next);
 
         assertThat(background).hasSize(1);
         checkpoints.poll(46_000, false);

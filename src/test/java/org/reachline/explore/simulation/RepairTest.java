@@ -181,11 +181,22 @@ class RepairTest {
     @ParameterizedTest
     @EnumSource
     void batchesThatAreLostOnTheirWayAreMadeUpFor(Kind kind) {
-Set<Coverage.Feature> reached = new HashSet<>();
-assertMostResume(seed -> { Search search = new Search(kind, seed); search.runToPart(0.3); search.world.losesBatches = true;
-if (search.runFor(4_000)) { if (seed % 2 == 0) { search.lose(); } search.goOn(); }
-boolean resumed = search.finish(); reached.addAll(search.world.coverage.reached); return resumed; });
-assertThat(reached).contains(Coverage.Feature.RESENT_BATCHES);
+        Set<Coverage.Feature> reached = new HashSet<>();
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed);
+            search.runToPart(0.3);
+            search.world.losesBatches = true;
+            if (search.runFor(4_000)) {
+                if (seed % 2 == 0) {
+                    search.lose();
+                }
+                search.goOn();
+            }
+            boolean resumed = search.finish();
+            reached.addAll(search.world.coverage.reached);
+            return resumed;
+        });
+        assertThat(reached).contains(Coverage.Feature.RESENT_BATCHES);
     }
 
     @ParameterizedTest

@@ -40,7 +40,6 @@ class SimulationTest {
             Map.entry(Coverage.Feature.WORKED_IN_ROUNDS, 10),
             Map.entry(Coverage.Feature.RESUMED, 12),
             Map.entry(Coverage.Feature.REPAIRED, 5),
-            
             Map.entry(Coverage.Feature.GREW, 17),
             Map.entry(Coverage.Feature.SHRANK, 13),
             Map.entry(Coverage.Feature.REBALANCED, 12),

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -23,9 +22,7 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveReport;
-import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Sighting;
-import org.reachline.explore.shard.Stretches;
 import org.reachline.model.State;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.FailureWithWitnesses;
@@ -69,13 +66,12 @@ public final class Coordinator extends Actor {
     private final Scouting scouting;
     private final EncodingContest contest;
     private final KeptStart kept;
-    private final SearchController.Parts parts;
+    private final SearchStarts starts;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
     private boolean searching = true;
-    private Crowding crowding = Crowding.NONE;
-    private @Nullable SearchController controller;
+
     private @Nullable Runnable restart;
     private @Nullable AfterCount afterCount;
     /** What the interim outcome says besides the counts. Null until there is one. */
@@ -141,60 +137,21 @@ public final class Coordinator extends Actor {
         scouting = new Scouting(session, ledger, handle);
         contest = new EncodingContest(session, ledger, handle);
         kept = new KeptStart(session, waves, handle);
-        parts = new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
+        starts = new SearchStarts(
+                session,
+                this,
+                options,
+                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch()),
+                recovery,
+                scouting,
+                contest,
+                () -> searching);
         startNanos = session.nanoTime();
         allowance = new TraceAllowance(session.environment().limits().traceMillis());
         if (!checkpoints.committed().isEmpty()) {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
         }
-        execute(assignment.faults().endedAnAttempt() ? this::muster : this::startWithoutTables);
-    }
-
-    private void muster() {
-        Runnable doWithout = () -> roster.dismissAll(this::startWithoutTables);
-        roster.muster(
-                handle.members(),
-                found -> found.ifPresentOrElse(
-                        survivors ->
-                                recovery.planRepair(survivors, plan -> plan.ifPresentOrElse(this::repair, doWithout)),
-                        doWithout));
-    }
-
-    private void startWithoutTables() {
-        Runnable start = () -> recovery.findNewest(this::startFrom);
-        if (checkpoints.committed().isEmpty()) {
-            kept.lookUp(this, options, start);
-        } else {
-            start.run();
-        }
-    }
-
-    private void repair(RepairPlan plan) {
-        Survivors survivors = plan.survivors();
-        Manifest manifest = survivors.asCheckpoint();
-        roster.retain(Set.copyOf(survivors.workers()));
-        prepare(manifest, true);
-        handle.show(ledger.progress(Progress.Phase.RESTORING, survivors.formerOwners()));
-        roster.enlist(
-                handle.members(),
-                options.spread() > 0 ? Integer.MAX_VALUE : survivors.formerOwners(),
-                () -> newController(manifest, plan.deal(session.space(), roster.ready()))
-                        .repair(plan));
-    }
-
-    private void prepare(Manifest manifest, boolean hasStates) {
-        roster.equip(
-                manifest.encoding(),
-                spill.begin(handle.members()),
-                session.space().under(manifest.encoding()).tuning().outrunsPaths());
-        ledger.continueFrom(manifest);
-        scouting.allow(!spill.spilling(), hasStates);
-        contest.begin();
-    }
-
-    private SearchController newController(Manifest from, ShardMap map) {
-        controller = new SearchController(session, options, parts, from, map, crowding);
-        return controller;
+        execute(assignment.faults().endedAnAttempt() ? starts::afterFault : starts::startWithoutTables);
     }
 
     public Exploration exploration() {
@@ -208,43 +165,6 @@ public final class Coordinator extends Actor {
         }
     }
 
-    private void startFrom(Manifest manifest) {
-        if (!searching) {
-            return;
-        }
-        if (manifest.ranges().isEmpty()
-                && kept.graph().map(GraphManifest::ofZones).orElse(true)) {
-            byte[] suiting = session.space()
-                    .encodingFor(
-                            kept.graph().isEmpty() ? options : options.keepingGraph(CheckOptions.Method.ZONES),
-                            manifest.encoding());
-            if (!Arrays.equals(suiting, manifest.encoding())) {
-                startFrom(Manifest.empty(suiting));
-                return;
-            }
-        }
-        prepare(manifest, !manifest.ranges().isEmpty());
-        Optional<Integer> planned = kept.graph()
-                .map(_ -> kept.owners())
-                .or(() -> session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners));
-        int useful = planned.orElseGet(
-                () -> session.space().under(manifest.encoding()).usefulOwners(manifest.pendingWork()));
-        handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
-
-        boolean oneOwner = TeamPolicy.suits(session, options, manifest, crowding, spill)
-                && TeamPolicy.isOneNode(session, handle.members());
-        int workers = options.spread() > 0
-                        || crowding != Crowding.NONE
-                        || (!manifest.ranges().isEmpty() && !oneOwner)
-                ? Integer.MAX_VALUE
-                : planned.orElse(manifest.ranges().isEmpty() ? useful : 1);
-        roster.enlist(
-                handle.members(),
-                workers,
-                () -> newController(manifest, FirstMap.of(session, parts, manifest, crowding))
-                        .start(manifest, recovery.patience()));
-    }
-
     private void record(WaveReport status) {
         heardNanos = session.nanoTime();
         ledger.record(status);
@@ -256,12 +176,12 @@ public final class Coordinator extends Actor {
         for (Note note : status.notes()) {
             if (note instanceof Note.Lost lost) {
                 recovery.record(lost);
-                restart = () -> recovery.findNewest(this::startFrom);
+                restart = () -> recovery.findNewest(starts::startFrom);
             } else if (note instanceof Note.PartLost) {
                 kept.losePart();
-                restart = () -> recovery.findNewest(this::startFrom);
+                restart = () -> recovery.findNewest(starts::startFrom);
             } else if (note instanceof Note.Outgrown(State source)) {
-                restart = () -> startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
+                restart = () -> starts.startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
             }
         }
     }
@@ -326,7 +246,7 @@ public final class Coordinator extends Actor {
         stranded.advance();
         if (phase == Progress.Phase.SEARCHING && !roster.ready().isEmpty()) {
             stranded.takeFurtherThan(ledger.heldStates())
-                    .ifPresent(further -> restartWith(() -> recovery.returnTo(further, this::startFrom)));
+                    .ifPresent(further -> restartWith(() -> recovery.returnTo(further, starts::startFrom)));
         }
         long restNanos = waves.advance();
         if (afterCount != null && tracesAreOverdue()) {
@@ -337,7 +257,7 @@ public final class Coordinator extends Actor {
             return 0;
         }
         boolean trying = contest.advance();
-        contest.newStart().ifPresent(start -> restartWith(() -> startFrom(start)));
+        contest.newStart().ifPresent(start -> restartWith(() -> starts.startFrom(start)));
         if (trying || scouting.advance()) {
             return 0;
         }
@@ -350,18 +270,19 @@ public final class Coordinator extends Actor {
         BooleanSupplier trace = () -> paths().advanceBesideSearch(handle.sightings());
         return (handle.hasSpareCore() || roster.sparesThread(handle.members()))
                 ? trace.getAsBoolean()
-                : controller != null && controller.onCoreOfTeam(trace);
+                : starts.controller()
+                        .filter(running -> running.onCoreOfTeam(trace))
+                        .isPresent();
     }
 
     /** A search that has come far saves a checkpoint, and goes on from that. If that fails, an older one will do. */
     private void changeTo(byte[] better) {
         if (scouting.mayStartAfresh()) {
-            restartWith(() -> startFrom(ledger.newStart(better)));
+            restartWith(() -> starts.startFrom(ledger.newStart(better)));
         } else if (scouting.suitsCheckpoints()
-                && controller != null
-                && controller.saveOutOfTurn()
+                && starts.controller().filter(SearchController::saveOutOfTurn).isPresent()
                 && !checkpoints.committed().isEmpty()) {
-            restartWith(() -> recovery.findNewest(saved -> startFrom(
+            restartWith(() -> recovery.findNewest(saved -> starts.startFrom(
                     Arrays.equals(saved.encoding(), ledger.encoding())
                             ? ledger.goOnFrom(saved, better)
                             : ledger.newStart(better))));
@@ -426,10 +347,10 @@ public final class Coordinator extends Actor {
     private void seekPathsAgain(Outcome lacking, Optional<Crowding> roomier) {
         handle.showInterim(lacking);
         if (roomier.isPresent() || spill.ranOutOfMemoryAfterCount()) {
-            crowding = roomier.orElse(crowding);
+            starts.crowding = roomier.orElse(starts.crowding);
             searching = true;
             tracing = null;
-            restartWith(() -> recovery.findNewest(this::startFrom));
+            restartWith(() -> recovery.findNewest(starts::startFrom));
         } else {
             giveUp(new FailureWithWitnesses(
                     NoVerdictException.Reason.OUT_OF_MEMORY,
@@ -494,12 +415,12 @@ public final class Coordinator extends Actor {
         failure.sightings().forEach(ledger::add);
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
         if (failure.sender() != SearchParty.COORDINATOR && goesOnAfter(limit)) {
-            restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(this::startFrom)));
+            restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(starts::startFrom)));
             return;
         }
         Optional<byte[]> other = afterCount == null ? spill.takeLastResort(limit.reason()) : Optional.empty();
         if (other.isPresent()) {
-            restartWith(() -> startFrom(ledger.newStart(other.orElseThrow())));
+            restartWith(() -> starts.startFrom(ledger.newStart(other.orElseThrow())));
             return;
         }
         searching = false;
@@ -523,7 +444,7 @@ public final class Coordinator extends Actor {
         Optional<byte[]> leaner = session.space().leanerThan(ledger.encoding());
         leaner.ifPresent(encoding -> {
             failure.sightings().forEach(ledger::add);
-            restartWith(() -> startFrom(ledger.newStart(encoding)));
+            restartWith(() -> starts.startFrom(ledger.newStart(encoding)));
         });
         return leaner.isPresent();
     }
@@ -548,7 +469,7 @@ public final class Coordinator extends Actor {
         }
         Optional<Crowding> roomier = roomOnOtherNodes();
         if (roomier.isPresent()) {
-            crowding = roomier.orElseThrow();
+            starts.crowding = roomier.orElseThrow();
             return true;
         }
         return (afterCount == null && kept.graph().isEmpty())
@@ -567,9 +488,11 @@ public final class Coordinator extends Actor {
     }
 
     private Optional<Crowding> roomOnOtherNodes() {
-        return spill.spilling() || controller == null
+        return spill.spilling()
                 ? Optional.empty()
-                : controller.roomOnOtherNodes().filter(next -> next.compareTo(crowding) > 0);
+                : starts.controller()
+                        .flatMap(SearchController::roomOnOtherNodes)
+                        .filter(next -> next.compareTo(starts.crowding) > 0);
     }
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */

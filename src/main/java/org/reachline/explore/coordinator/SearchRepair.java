@@ -87,6 +87,9 @@ final class SearchRepair {
     }
 
     private void refire(@Nullable CheckpointId restored, Consumer<WaveOrder.Assign> then) {
+        LOG.debug(
+                "the lost shards had owners after {} ms",
+                TimeUnit.NANOSECONDS.toMillis(session.nanoTime() - startNanos));
         settleAfter(
                 assignment.owners(),
                 new WaveOrder.Refire(restored),

@@ -3,12 +3,9 @@ package org.reachline.explore.worker;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterators;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -33,7 +30,6 @@ import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
-import org.reachline.states.graph.Tally;
 import org.reachline.states.part.GraphManifest;
 
 /** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
@@ -48,7 +44,8 @@ final class ShardOwner implements AutoCloseable {
     private final Actor worker;
     private final SearchParty seat;
     private final BiConsumer<SearchParty, SearchMessage> network;
-    private final FileSeries log;
+    private final OwnerFiles files;
+    private final OwnerCount count;
     private final boolean setsNeedRounds;
     private final List<Note> notes = new ArrayList<>();
 
@@ -67,19 +64,12 @@ final class ShardOwner implements AutoCloseable {
     private @Nullable RoundKeeper rounds;
     private @Nullable BatchExchange exchange;
     private @Nullable StateReader reader;
-    private @Nullable CheckpointWriter writer;
-    private @Nullable PartKeeper keeper;
-
-    /** What it has counted, while it still stores its parts. */
-    private List<Tally> tallies = List.of();
 
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
     private int threads = 1;
     private boolean hadTeam;
     private boolean needsRounds;
     private boolean owning;
-    private boolean keepsParts;
-    private boolean counted;
     private boolean outgrown;
     private boolean starved;
 
@@ -148,7 +138,8 @@ final class ShardOwner implements AutoCloseable {
                 || session.space().stretches(join.encoding()).isPresent()) {
             scout.close();
         }
-        log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
+        files = new OwnerFiles(session, worker, seat, notes::add);
+        count = new OwnerCount(session.environment(), worker, notes::add);
     }
 
     void obey(WaveOrder order) {
@@ -190,7 +181,7 @@ final class ShardOwner implements AutoCloseable {
                 notes.add(new Note.Surveyed(
                         seat.number(), forward().takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
             case WaveOrder.ListMarkings list -> forward().listWhileCounting(list.mostMarkings(), list.mostBytes());
-            case WaveOrder.KeepParts _ -> keepsParts = true;
+            case WaveOrder.KeepParts _ -> count.keepParts();
             case WaveOrder.Save save -> save(save, exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
                 scout.close();
@@ -303,15 +294,15 @@ final class ShardOwner implements AutoCloseable {
 
     /** What has arrived comes first: it frees the network, and makes the pending sets larger. */
     private boolean work(BatchExchange batches) {
-        if (writer != null && writer.holding()) {
-            return writer.advance();
+        if (files.isWriting()) {
+            return files.writeSome();
         }
-        if (log.congested()) {
+        if (files.isCongested()) {
             return false;
         }
         // What is flushed may yet be dropped, so the log begins with the repair.
         if (shards instanceof ShardSnapshots logging && batches.epoch() != FLUSH_EPOCH) {
-            logging.takeLogged(false).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
+            files.extendLog(logging, false);
         }
         if (batches.deliver()) {
             return true;
@@ -325,7 +316,7 @@ final class ShardOwner implements AutoCloseable {
         return switch (phase) {
             case HOLD -> unlessOutgrown(shards::settle);
             case EXPAND -> rounds == null && expand();
-            case COUNT -> !counted && owning && count();
+            case COUNT -> !count.isDone() && owning && count();
         };
     }
 
@@ -344,10 +335,6 @@ final class ShardOwner implements AutoCloseable {
         }
     }
 
-    private boolean isWriting() {
-        return writer != null && writer.holding();
-    }
-
     private boolean scout(BatchExchange batches) {
         spend(Activity.WAITING);
         return starved
@@ -355,7 +342,7 @@ final class ShardOwner implements AutoCloseable {
                 && owning
                 && rounds == null
                 && batches.owners().size() > 1
-                && !isWriting()
+                && !files.isWriting()
                 && !shards.outgoingIsLarge()
                 && shards instanceof Shards searching
                 && scout.advance(searching);
@@ -364,25 +351,7 @@ final class ShardOwner implements AutoCloseable {
     private boolean count() {
         scout.close();
         spend(Activity.SEARCHING);
-        if (keeper == null) {
-            forward().countSome().ifPresent(all -> {
-                tallies = all;
-                if (keepsParts) {
-                    forward().expectParts();
-                }
-                forward().markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
-                keeper = new PartKeeper(
-                        session.environment(), worker, keepsParts ? forward().parts() : Collections.emptyIterator());
-            });
-            return true;
-        }
-        boolean busy = keeper.advance();
-        if (keeper.isDone()) {
-            notes.add(new Note.Kept(keeper.kept()));
-            notes.add(new Note.Counted(tallies));
-            counted = true;
-        }
-        return busy;
+        return count.advance(forward());
     }
 
     WaveReport status(long networkBytes) {
@@ -399,7 +368,7 @@ final class ShardOwner implements AutoCloseable {
                 || !shards.settled()
                 || (rounds != null && rounds.isActive() && phase != WaveOrder.Phase.EXPAND)
                 || (reader != null && !reader.finished())
-                || isWriting();
+                || files.isWriting();
         WaveReport status = new WaveReport(
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),
@@ -435,8 +404,8 @@ final class ShardOwner implements AutoCloseable {
             owning = self >= 0;
             phase = WaveOrder.Phase.HOLD;
             boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards);
-            int count = order.owners().size();
-            BatchLinks links = new BatchLinks(count, self, resendBytes(order.owners()));
+            int size = order.owners().size();
+            BatchLinks links = new BatchLinks(size, self, resendBytes(order.owners()));
             if (surviving != null) {
                 surviving.beginEpoch(order, links);
             }
@@ -445,7 +414,7 @@ final class ShardOwner implements AutoCloseable {
                     shards,
                     order.epoch(),
                     order.owners(),
-                    IntStream.range(0, count).toArray(),
+                    IntStream.range(0, size).toArray(),
                     links,
                     inRounds,
                     needsRounds,
@@ -511,7 +480,7 @@ final class ShardOwner implements AutoCloseable {
     /** Takes the place of {@link #close}, and gives up its tables. It {@link #hasTablesToKeep}. */
     SurvivingTables park() {
         scout.close();
-        log.deleteUnsecured();
+        files.close();
         return requireNonNull(surviving);
     }
 
@@ -540,28 +509,10 @@ final class ShardOwner implements AutoCloseable {
 
     private void save(WaveOrder.Save order, List<SearchParty> owners) {
         if (owning) {
-            int checkpoint = order.checkpoint();
-            if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
-                var _ = session.files().sweep(seat.node(), order.sweep());
-            }
-            forward().takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
-            forward().weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
-            CheckpointId id = new CheckpointId(session.attempt(), checkpoint);
             if (surviving != null && !session.isAlone(owners)) {
-                surviving.noteSaved(id);
+                surviving.noteSaved(new CheckpointId(session.attempt(), order.checkpoint()));
             }
-            String prefix = id.snapshotPrefix(seat.number());
-            boolean copied = !session.isAlone(owners);
-            writer = new CheckpointWriter(
-                    checkpoint,
-                    log,
-                    new FileSeries(session, worker, prefix),
-                    forward().snapshot(batch -> BatchFile.of(batch, copied)),
-                    Iterators.transform(forward().inPlaceOfLog(), BatchFile::uncompressed),
-                    threads,
-                    owners,
-                    notes::add,
-                    session::nanoTime);
+            files.save(order, forward(), owners, threads);
         }
     }
 
@@ -569,7 +520,7 @@ final class ShardOwner implements AutoCloseable {
     public void close() {
         scout.close();
         shards.close();
-        log.deleteUnsecured();
+        files.close();
         session.noteSpilled(seat, 0);
     }
 }

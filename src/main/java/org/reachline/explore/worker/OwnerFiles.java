@@ -1,0 +1,77 @@
+package org.reachline.explore.worker;
+
+import com.google.common.collect.Iterators;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.ShardSnapshots;
+
+/** One owner's files in the checkpoints of an attempt: its log, which they share, and a snapshot for each. Used by that worker's thread. */
+final class OwnerFiles implements AutoCloseable {
+    private final SearchSession session;
+    private final Actor worker;
+    private final SearchParty seat;
+    private final Consumer<Note> notes;
+    private final FileSeries log;
+    private @Nullable CheckpointWriter writer;
+
+    OwnerFiles(SearchSession session, Actor worker, SearchParty seat, Consumer<Note> notes) {
+        this.session = session;
+        this.worker = worker;
+        this.seat = seat;
+        this.notes = notes;
+        log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
+    }
+
+    /** Whether the states must stay as they are, since a snapshot is being taken. */
+    boolean isWriting() {
+        return writer != null && writer.holding();
+    }
+
+    /** Writes some of that snapshot, and returns whether it could. */
+    boolean writeSome() {
+        return writer != null && writer.advance();
+    }
+
+    /** Whether the owner should wait for the disk before it finds more states. */
+    boolean isCongested() {
+        return log.congested();
+    }
+
+    void extendLog(ShardSnapshots shards, boolean evenIfSmall) {
+        shards.takeLogged(evenIfSmall).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
+    }
+
+    /** Begins this owner's part of a checkpoint, on so many threads. */
+    void save(WaveOrder.Save order, ShardSnapshots shards, List<SearchParty> owners, int threads) {
+        if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
+            var _ = session.files().sweep(seat.node(), order.sweep());
+        }
+        extendLog(shards, true);
+        shards.weigh().ifPresent(weights -> notes.accept(new Note.Weighed(weights)));
+        String prefix = new CheckpointId(session.attempt(), order.checkpoint()).snapshotPrefix(seat.number());
+        boolean copied = !session.isAlone(owners);
+        writer = new CheckpointWriter(
+                order.checkpoint(),
+                log,
+                new FileSeries(session, worker, prefix),
+                shards.snapshot(batch -> BatchFile.of(batch, copied)),
+                Iterators.transform(shards.inPlaceOfLog(), BatchFile::uncompressed),
+                threads,
+                owners,
+                notes,
+                session::nanoTime);
+    }
+
+    @Override
+    public void close() {
+        log.deleteUnsecured();
+    }
+}

@@ -105,6 +105,8 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [The cost of a lost node, and a sceptic's look at the site's targets](the-cost-of-a-lost-node.md)
 - [Three misses: the leader's thread, a lost leader and a stuttering node](three-misses-of-the-site.md)
 - [A quicker change of leader, and where a lost node's seconds go](a-quicker-change-of-leader.md)
+- [Mending a search](mending-a-search.md)
+- [Saving a composition](saving-a-composition.md)
 - [Simulating the search, and keeping checkpoints](simulating-the-search.md)
 - [Separate machines](separate-machines.md)
 

@@ -35,7 +35,6 @@ import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
-import org.reachline.states.part.GraphManifest;
 
 /**
  * Leads one attempt. It goes on with the tables of the {@link Survivors} of a fault, or starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.states.part.GraphManifest;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +11,7 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.states.part.GraphManifest;
 
 /** Gathers the workers for each start of an attempt's search, and hands them to a new {@link SearchController}. Used by the coordinator's thread. */
 final class SearchStarts {
@@ -80,8 +80,12 @@ final class SearchStarts {
         if (!wanted.getAsBoolean()) {
             return;
         }
-        if (manifest.ranges().isEmpty() && parts.kept().graph().map(GraphManifest::ofZones).orElse(true)) {
-            byte[] suiting = session.space().encodingFor(parts.kept().graph().isEmpty() ? options : options.keepingGraph(CheckOptions.Method.ZONES), manifest.encoding());
+        if (manifest.ranges().isEmpty()
+                && parts.kept().graph().map(GraphManifest::ofZones).orElse(true)) {
+            byte[] suiting = session.space()
+                    .encodingFor(
+                            parts.kept().graph().isEmpty() ? options : options.keepingGraph(CheckOptions.Method.ZONES),
+                            manifest.encoding());
             if (!Arrays.equals(suiting, manifest.encoding())) {
                 startFrom(Manifest.empty(suiting));
                 return;

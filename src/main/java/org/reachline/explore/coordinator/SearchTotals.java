@@ -2,8 +2,8 @@ package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.math.BigInteger;
 import com.google.common.collect.EvictingQueue;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,6 @@ package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;

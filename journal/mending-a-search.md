@@ -1,0 +1,71 @@
+# Mending a search
+
+## The problem
+
+A fault sent all owners of a search back to its checkpoint. A model that tested release 0.6.0 under load killed or paused one of six nodes every 30 s. A loop of pallets with 3.24e10 states,
+which takes 236 s when calm, then never ended: noticing the fault took up to 8 s and the reload 8 to 17 s, which left no time to get further and save again.
+
+## What happens now
+
+A fault still ends the attempt, but its workers keep their tables for 20 s (`WorkerThread`). The next attempt musters them. Each says which shards it holds and how many batches it has sent and received.
+
+1. **Flush.** The survivors send again what did not arrive, from a window of their last 16 MB of batches, and then what was outgoing.
+2. **Deal.** Shards that no survivor holds whole get new owners.
+3. **Load.** They get what they held in the last checkpoint, if that can be read at once.
+4. **Refire.** Every owner fires the steps of its visited states again, and sends on the successors that lie in the lost shards. After a load, it leaves out the markings that have not changed since that checkpoint.
+5. The entries are added again, and the search goes on.
+
+Each step ends at a consistent cut. Nothing is expanded, moved or saved in between.
+
+## Why it is sound
+
+A search is right if, at every cut, (a) each held state is reachable, (b) the entries are held, and (c) each successor of a visited state is held by its owner, as visited or pending.
+Then an empty frontier means that the visited states are just the reachable ones. A repair adds only successors, entries and states of a checkpoint, so (a) stays. Step 5 gives (b). For (c), take a visited state s and its successor t.
+
+| s | t | Why t is held |
+|---|---|---|
+| Kept | Kept | t was in a table, in s's owner's outbox, or in a numbered batch. The flush delivers the last two. If a sender's window no longer has a missing batch, that sender counts as lost. |
+| Kept | Lost | The refiring sends it. If s has not changed since the loaded checkpoint, (c) held for it there, so t was loaded. |
+| Loaded | Lost | (c) held in the checkpoint, and all lost shards come from the same one. |
+| Loaded | Kept | t was in the checkpoint, and the kept shards contain that. `SearchPast.contained` lists the checkpoints of which this is true. A repair without one empties the list. |
+
+**Which shards are kept.** An owner holds a shard whole from the first order to expand in an epoch, since that follows a cut at which all moves, loads and repairs had ended. One survivor that has had the order proves it for all.
+Without that proof, an owner keeps only the shards that it had before the epoch too, and drops the rest. Nothing was expanded in such an epoch, so no flush is needed.
+That one rule covers a loss during a move and a second loss in mid-repair. Tables of an older start, such as those of a node that was paused, are dismissed.
+
+**Counts.** Sets were already counted by group of shards, and a group whose sum does not match its table is counted again at the end. Words and packed states were counted by the owner that expanded them.
+Their refiring computes every step anyway, so it counts each held state anew. Sums by shard would have cost every calm search a write for each state, and could not follow a change of the shard function.
+
+**Goals.** A state may have met a goal with an owner that is now lost, and have moved since. So each new map carries all sightings so far, and every owner reports them at a muster. A loaded checkpoint brings its own.
+
+**Hints.** The first design overlooked these. A packed state skips a step because its predecessor takes it (`Hints`), and that proof needs predecessors to be older than their successors.
+A lost predecessor could be found again *from* its successor, and each would leave the step to the other. So the repair expands all states of the lost shards without hints, until those shards are closed.
+By induction on the time of first insertion, every state that was ever stored is then back, and the remade ones rely on no predecessor. This is reasoned: no test has shown the cycle.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Repair within the attempt | Quicker by a few milliseconds, but it cannot outlast the coordinator, which is one loss in six on six nodes. It also needs a second way through the scheduler. |
+| Log all batches since the checkpoint, and replay them | It needs no code for each kind of table. But a move breaks it until the next checkpoint, and every calm search pays for the log. Not built. |
+| Refire into the shards of every owner that lacks a batch | At a fault nearly all pairs have a batch in flight, so this is a whole further search. The window replaces it. |
+| Place the copies of a checkpoint so that 20 losses of 400 spare it | Two copies cannot. With the tables kept, such a loss costs the 20 shares and one pass, whatever becomes of the checkpoint. Not changed. |
+
+## What the simulation found
+
+`RepairTest` loses any node, half of all batches, a second node in mid-repair and files of the checkpoint, for diagrams, zones, words and packed states. `SimulationTest` now musters after each of its faults.
+The first version gave wrong counts on 4 of 96 seeds. Its owners dropped all but lost shards' states until they first expanded, and a quicker owner's ordinary successors arrived before that. The filter now applies only to what is refired or loaded.
+
+## What still goes back to the checkpoint
+
+- A search on disk, one that was loaded from a kept graph, and one that has begun to judge properties, since that frees its tables.
+- An untimed search whose checkpoint has more states than its survivors. Its log cannot be loaded by shard.
+
+## Smaller mends
+
+- **Blame.** Two losses under one search confined it to the nodes that are no members, which cost it half of its tables. The first four losses that hit other jobs too, or a group, no longer confine or pause it, and a search that gets
+  beyond all earlier attempts is cleared without a checkpoint. My first try left those losses out of the record. Three tests then failed, since a flapping node was no longer shunned, and work that ends its nodes no longer given up.
+- **Dead holders.** Each attempt waited anew for the holders of a checkpoint. The leader now says for how long each node has been away, and that counts as waiting.
+- **The rehash near the end.** An untimed search takes a new shard function only if its group grows by half, or if it stores at most 16 states for each pending one.
+- **A search that seemed to start anew on an overloaded machine.** By reading, a lone node spaced its checkpoints by 60 times the cost of the last. A first one that took 0.35 s thus put the second beyond 20 s. They now risk two thirds of the work at most. I did not reproduce the failure.
+- **Lending** of words between owners is gone. It had gained nothing in two trials, and lent states had no owner that could fire them again.

@@ -67,7 +67,7 @@ final class CheckpointChooser {
     }
 
     /** Gives the best use of some survivors, or nothing if that is to dismiss them. It waits for no holder. */
-    void planRepair(Survivors survivors, Consumer<Optional<RepairPlan>> then) {
+    void planRepair(SurvivingOwners survivors, Consumer<Optional<RepairPlan>> then) {
         ReaderPatience none = new ReaderPatience(0, List.of(), absentMillis);
         Consumer<Optional<Checkpoints.Saved>> choose = newest -> {
             Optional<RepairPlan> plan = RepairPlan.choose(session.space(), survivors, newest, none);

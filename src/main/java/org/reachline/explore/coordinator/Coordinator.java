@@ -37,7 +37,7 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
 
 /**
- * Leads one attempt. It goes on with the tables of the {@link Survivors} of a fault, or starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
+ * Leads one attempt. It goes on with the tables of the {@link SurvivingOwners} of a fault, or starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
  * turn out to be lost, or from the beginning if the encoding is outgrown. It also starts new ones if {@link Scouting} finds a better encoding, or the {@link StrandedWatch} a further checkpoint. A {@link SearchController}
  * takes them to the counts, and {@link AfterCount} on
  * from there. It then dismisses them, and finds the paths that are still missing to what they sighted, also if they ended without a

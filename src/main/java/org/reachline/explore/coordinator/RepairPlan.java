@@ -18,13 +18,13 @@ import org.reachline.explore.shard.StateSpace;
  * @param checkpoint gives the lost shards what they held at its cut. Without one they begin empty.
  * @param patience for that checkpoint's files
  */
-record RepairPlan(Survivors survivors, Optional<Checkpoints.Saved> checkpoint, ReaderPatience patience) {
+record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, ReaderPatience patience) {
     /**
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
      * not waited for, since the survivors can do without them.
      */
     static Optional<RepairPlan> choose(
-            StateSpace space, Survivors survivors, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
+            StateSpace space, SurvivingOwners survivors, Optional<Checkpoints.Saved> newest, ReaderPatience patience) {
         RepairPlan alone = new RepairPlan(survivors, Optional.empty(), patience);
         if (newest.isEmpty()) {
             return Optional.of(alone);

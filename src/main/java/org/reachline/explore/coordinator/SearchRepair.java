@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the {@link Survivors} of a fault to a consistent cut from which the search can go on. Each step ends at such a cut. Used by the
+ * Takes the {@link SurvivingOwners} of a fault to a consistent cut from which the search can go on. Each step ends at such a cut. Used by the
  * coordinator's thread.
  *
  * <ol>
@@ -35,7 +35,7 @@ final class SearchRepair {
     private final SearchController.Parts parts;
     private final Poller poller;
     private final RepairPlan plan;
-    private final Survivors survivors;
+    private final SurvivingOwners survivors;
     private final long startNanos;
     private WaveOrder.Assign assignment;
 

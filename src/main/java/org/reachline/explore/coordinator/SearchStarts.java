@@ -119,7 +119,7 @@ final class SearchStarts {
         if (!wanted.getAsBoolean()) {
             return;
         }
-        Survivors survivors = plan.survivors();
+        SurvivingOwners survivors = plan.survivors();
         Manifest manifest = survivors.asCheckpoint();
         parts.roster().retain(Set.copyOf(survivors.workers()));
         prepare(manifest, true);

@@ -93,12 +93,12 @@ final class WorkerRoster {
     }
 
     /** Calls a worker on each of the members' threads, and gives what those hold of earlier attempts. The others can only be dismissed. */
-    void muster(List<Assignment.Member> members, Consumer<Optional<Survivors>> then) {
+    void muster(List<Assignment.Member> members, Consumer<Optional<SurvivingOwners>> then) {
         enlist(
                 members,
                 Integer.MAX_VALUE,
                 new WaveOrder.Muster(session.plan()),
-                status -> then.accept(Survivors.among(
+                status -> then.accept(SurvivingOwners.among(
                         ready,
                         status.notesOf(Note.Survived.class).stream()
                                 .map(Note.Survived::shards)

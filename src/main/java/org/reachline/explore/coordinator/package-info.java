@@ -15,7 +15,7 @@
  * <p>Any worker can read any file of a checkpoint, and passes on what it does not own. So a run resumes on whichever
  * nodes it is given. A lost file sends it back to the newest checkpoint that does not need it, or to the start.
  *
- * <p>After a fault the coordinator first musters the workers that have kept their tables. {@code Survivors} says which of those fit
+ * <p>After a fault the coordinator first musters the workers that have kept their tables. {@code SurvivingOwners} says which of those fit
  * together, {@code RepairPlan} whether the checkpoint helps them, and {@code SearchRepair} makes the lost shards again.
  *
  * <p>Scouts, trials and whatever is read from the store only save time, and run as {@code OptionalWork}. A search that

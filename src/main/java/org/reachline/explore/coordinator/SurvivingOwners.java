@@ -26,14 +26,14 @@ import org.reachline.explore.shard.ShardMap;
  *
  * <p>A shard that was being moved, restored or repaired counts as lost. So do those of a worker that cannot send again all that the others lack.
  */
-final class Survivors {
+final class SurvivingOwners {
     private final List<KeptShards> tables;
     private final List<SearchParty> workers;
 
     /** Whether all owners of the last epoch had their shards, so that successors may have been in flight. */
     private final boolean searched;
 
-    private Survivors(List<KeptShards> tables, boolean searched, List<SearchParty> mustered) {
+    private SurvivingOwners(List<KeptShards> tables, boolean searched, List<SearchParty> mustered) {
         this.tables = tables;
         this.searched = searched;
         Map<Integer, SearchParty> byNumber = Maps.uniqueIndex(mustered, SearchParty::number);
@@ -43,7 +43,7 @@ final class Survivors {
     }
 
     /** Returns nothing if no shard is left whole. */
-    static Optional<Survivors> among(List<SearchParty> mustered, List<KeptShards> reports) {
+    static Optional<SurvivingOwners> among(List<SearchParty> mustered, List<KeptShards> reports) {
         Optional<SearchPast.Start> newest =
                 reports.stream().map(one -> one.past().start()).max(SearchPast.Start.OLDEST_FIRST);
         List<KeptShards> related = reports.stream()
@@ -56,7 +56,7 @@ final class Survivors {
                 ? withoutGaps(
                         related.stream().filter(one -> one.epoch() == epoch).toList())
                 : related.stream().filter(one -> one.unmoved().length > 0).toList();
-        return usable.isEmpty() ? Optional.empty() : Optional.of(new Survivors(usable, searched, mustered));
+        return usable.isEmpty() ? Optional.empty() : Optional.of(new SurvivingOwners(usable, searched, mustered));
     }
 
     private static List<KeptShards> withoutGaps(List<KeptShards> all) {

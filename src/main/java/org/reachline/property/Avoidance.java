@@ -187,11 +187,19 @@ final class Avoidance {
      * through others that do, to one of the ends, or to a step or a wait after which it is still among them.
      *
      * <p>Each round takes out the states one step further from the response. If that goes on for long, and the sets can,
-     * one search does the rest. It costs about a round for each switch of the longest row.
+     * one search does the rest. It costs about a round for each switch of the longest row. Beside long timers, the states that need no further step are found
+     * beforehand, by {@link EndlessSwitching}.
      */
     private int withoutIdleSwitching() {
-        int ends = ends();
-        OptionalInt row = sets instanceof ExploredSets ? IdleSwitches.longestRow(model) : OptionalInt.empty();
+        boolean timesFirst = sets instanceof ExploredSets && EndlessSwitching.suits(model);
+        int ends = timesFirst
+                ? algebra.union(ends(), EndlessSwitching.within(onSomePath(), moves, algebra, (ExploredSets) sets))
+                : ends();
+        MoveFilter onwards = timesFirst
+                ? moves.barring(MoveFilter.stepsOf(model).barredSwitches())
+                : moves.with(MoveFilter.Delay.BEFORE_SWITCHES);
+        OptionalInt row =
+                sets instanceof ExploredSets && !timesFirst ? IdleSwitches.longestRow(model) : OptionalInt.empty();
         SetAlgebra holder = algebra.scratch();
         try {
             for (int left = onSomePath(), round = 0; ; round++) {
@@ -204,7 +212,10 @@ final class Avoidance {
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();
                 try (previous) {
-                    left = holder.somePath(known, holder.union(ends, progressing(holder, known)), moves);
+                    left = holder.somePath(
+                            known,
+                            holder.union(ends, holder.intersection(known, holder.predecessors(known, onwards))),
+                            moves);
                     if (sets.isEmpty(holder.difference(known, left))) {
                         return algebra.copy(left);
                     }

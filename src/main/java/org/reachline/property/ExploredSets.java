@@ -31,6 +31,9 @@ public interface ExploredSets extends SampledSets {
      */
     void computeProgressing(int set, int within, int ends, MoveFilter moves, int row);
 
+    /** Makes the part of a set from which a path of some moves lies within it, and takes at least a positive time. The set may have any cycles. */
+    void computeStaying(int set, int within, MoveFilter moves, long time);
+
     /**
      * Tries to find the {@link #longestStays} in a set of which nothing is known. A stay may also end in one of {@code ends}, which
      * include the states outside the set that the moves lead to. Returns null if the stay from some state cannot end, or has no

@@ -8,6 +8,9 @@ import org.reachline.model.State;
 
 /** Sets that give what {@link ModuleProofs} need. */
 public interface SampledSets extends ReachableSets {
+    /** See {@link #smallWork}. */
+    int WORK_PER_STATE = 4;
+
     /** Whether no path takes steps for ever in no time, and none is left with nothing but switches. False if it cannot tell. */
     boolean timeGoesOn(Model model);
 
@@ -21,6 +24,6 @@ public interface SampledSets extends ReachableSets {
 
     /** Returns an amount of the interpreter's work that takes far less time than a search of these sets, which takes 30 units or more for a state. */
     default BigInteger smallWork() {
-        return count(ALL).multiply(BigInteger.valueOf(4));
+        return count(ALL).multiply(BigInteger.valueOf(WORK_PER_STATE));
     }
 }

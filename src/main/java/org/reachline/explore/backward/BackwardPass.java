@@ -93,6 +93,17 @@ abstract class BackwardPass extends GraphPass {
         }
     }
 
+    /** Adds an interned timed set to that of a marking, and returns the news, interned. */
+    final int addTimed(SetColumn times, int marking, int states) {
+        if (times.get(marking) == EMPTY) {
+            times.set(marking, states);
+            return states;
+        }
+        long added = clockSets.addNew(times.get(marking), states);
+        times.set(marking, ClockSets.unionOf(added));
+        return clockSets.intern(preimages.timedNews(states, ClockSets.newOf(added)));
+    }
+
     final int pending(int marking) {
         return pending.get(marking);
     }

@@ -98,6 +98,8 @@ final class SetOwner implements ClockSets.Roots {
                 begin(set, new StepRowPass(ground, sets.get(within), moves));
             case SetOrder.Progressing(int set, int within, int ends, MoveFilter moves, int row) ->
                 begin(set, new ProgressPass(ground, sets.get(within), sets.get(ends), moves, row));
+            case SetOrder.Staying(int set, int within, MoveFilter moves, long time) ->
+                begin(set, new StayingPass(ground, sets.get(within), moves, time));
             case SetOrder.Lasting(int set, int stays, long time) -> {
                 StateColumn timed = sets.get(stays);
                 sets.fill(set, marking -> ground.preimages().lasting(timed.get(marking), time));

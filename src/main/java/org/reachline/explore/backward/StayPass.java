@@ -97,13 +97,7 @@ final class StayPass extends BackwardPass {
         if (givenUp) {
             return EMPTY;
         }
-        if (stays.get(marking) == EMPTY) {
-            stays.set(marking, states);
-            return states;
-        }
-        long added = clockSets.addNew(stays.get(marking), states);
-        stays.set(marking, ClockSets.unionOf(added));
-        return clockSets.intern(preimages.timedNews(states, ClockSets.newOf(added)));
+        return addTimed(stays, marking, states);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import com.google.common.math.LongMath;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,6 +13,7 @@ import org.reachline.explore.message.WaveReport;
 import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.WaitingClaims;
@@ -30,6 +33,9 @@ import org.reachline.semantics.warning.TimeLockProof;
  * They are let go sooner if their nodes are wanted elsewhere.
  */
 final class AfterCount implements AutoCloseable {
+    /** A zone costs about as much as so many states of a diagram, however many it has. */
+    private static final int STATES_PER_ZONE = 200;
+
     private final SearchSession session;
     private final Task task;
     private final SearchTotals ledger;
@@ -84,8 +90,10 @@ final class AfterCount implements AutoCloseable {
         sets = new OwnedSets(
                 task,
                 ledger.shares(task.model()).stream()
-                        .mapToLong(share -> share.states().longValue())
-                        .sum(),
+                        .map(Share::states)
+                        .reduce(BigInteger.ZERO, BigInteger::add)
+                        .min(BigInteger.valueOf(LongMath.saturatedMultiply(ledger.foundWeight(), STATES_PER_ZONE)))
+                        .longValue(),
                 session.environment().memory(),
                 orders -> running.await(answered -> owners.run(orders, answered)));
     }

@@ -56,14 +56,21 @@ final class OwnedSets implements ExploredSets {
     private final Set<Integer> whole = new HashSet<>(Set.of(ALL));
 
     private final Map<Integer, Boolean> empty = new HashMap<>();
+    private final long states;
     private boolean linked;
 
     /** Its own sets, such as stays, count downward, and so keep clear of the caller's numbers. */
     private int lastOwnSet;
 
-    /** {@code owners} blocks until some orders are done, and returns the answers. */
+    /**
+     * Begins with the set of all states.
+     *
+     * @param states about how many states held as diagrams would cost as much as the sets, or 0 if that is not known
+     * @param owners blocks until some orders are done, and returns the answers
+     */
     OwnedSets(Task task, long states, MemoryPool memory, Function<List<SetOrder>, List<SetOrder.Answer>> owners) {
         this.owners = owners;
+        this.states = states;
         interpreter = new Interpreter(task.model());
         formulaBytes = new FormulaBytes(task.model());
         markingsFirst = new MarkingsFirst(this, task.model(), states >= MANY_STATES);
@@ -107,6 +114,19 @@ final class OwnedSets implements ExploredSets {
     @Override
     public void computeProgressing(int set, int within, int ends, MoveFilter moves, int row) {
         tell(new SetOrder.Progressing(set, within, ends, moves, row));
+    }
+
+    @Override
+    public void computeStaying(int set, int within, MoveFilter moves, long time) {
+        tell(new SetOrder.Staying(set, within, moves, time));
+    }
+
+    @Override
+    public BigInteger smallWork() {
+        BigInteger byCount = ExploredSets.super.smallWork();
+        return states == 0
+                ? byCount
+                : byCount.min(BigInteger.valueOf(states).multiply(BigInteger.valueOf(WORK_PER_STATE)));
     }
 
     @Override

@@ -150,6 +150,11 @@ final class SearchTotals {
                 .toList();
     }
 
+    /** Returns how many states, or zones, the search has found. */
+    long foundWeight() {
+        return latest.totalStates();
+    }
+
     /** Returns how many workers have counted their states. */
     int counted() {
         return tallies.size();

@@ -26,7 +26,7 @@ public sealed interface SetOrder {
                         || compute.operation() instanceof SetOperation.EndlessSteps
                         || compute.operation() instanceof SetOperation.SomePath
                         || compute.operation() instanceof SetOperation.EveryPath;
-            case Link _, Cone _, SurePaths _, Fired _, Stepping _, Stays _, Progressing _, Seek _ -> true;
+            case Link _, Cone _, SurePaths _, Fired _, Stepping _, Stays _, Progressing _, Staying _, Seek _ -> true;
             default -> false;
         };
     }
@@ -64,6 +64,9 @@ public sealed interface SetOrder {
      */
     record Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit, boolean brief)
             implements SetOrder {}
+
+    /** See {@link org.reachline.property.ExploredSets#computeStaying}. */
+    record Staying(int set, int within, MoveFilter moves, long time) implements SetOrder {}
 
     /** See {@link org.reachline.property.ExploredSets#computeCone}. */
     record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}

@@ -151,4 +151,13 @@ final class DiagramSources implements SourceFinder {
     private Timing timingOf(int set, TimingShape shape) {
         return kind.actions.timing(sets.labelOf(set), shape);
     }
+
+    @Override
+    public int capped(int set, long time) {
+        Projection lowering = sets.keep(Interval.ALL, time, Projection.IDENTITY);
+        for (int level = kind.layouts.get(sets.labelOf(set)).levelCount(); level >= 0; level--) {
+            lowering = sets.keep(Interval.ALL, INFINITY, lowering);
+        }
+        return sets.project(set, lowering);
+    }
 }

@@ -172,6 +172,11 @@ public final class MovePreimages {
         return states;
     }
 
+    /** Returns a timed set, which is not empty and to which waits add, with its longer times lowered to one. */
+    public int capped(int set, long time) {
+        return finder.capped(set, time);
+    }
+
     /** Returns the longest time in a timed set, or 0 if it is empty. */
     public long longestTime(int set) {
         return set == EMPTY ? 0 : finder.longestTime(set);

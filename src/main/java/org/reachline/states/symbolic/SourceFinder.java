@@ -23,5 +23,7 @@ interface SourceFinder {
 
     int lasting(int set, long time);
 
+    int capped(int set, long time);
+
     long longestTime(int set);
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.WaitEffect;
 import org.reachline.states.symbolic.MovePreimages.Delay;
+import org.reachline.states.zones.RowBounds;
 import org.reachline.states.zones.Stopping;
 import org.reachline.states.zones.Waiting;
 import org.reachline.states.zones.Zone;
@@ -190,5 +191,10 @@ final class ZoneSources implements SourceFinder {
         ZoneSet timed = store.get(set);
         Interval range = ZoneKind.rangeOf(timed, timed.rows - 1);
         return Math.min(LONGEST_TIME, timed.timed == WaitEffect.ADDS ? -range.low() : range.high());
+    }
+
+    @Override
+    public int capped(int set, long time) {
+        return store.restrict(set, RowBounds.NONE.and(store.get(set).rows - 1, -time, 0));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -311,6 +312,32 @@ class OwnedSetsTest {
             assertThat(verdict.value()).isEqualTo(2L * timer);
             assertThat(verdict.trace().moves()).extracting(Move::delay).containsExactly(2L, timer - 2L, (long) timer);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void switchingBesideAJobTakesFewMoreRoundsIfTheJobIsLonger(boolean restarts) {
+        List<Integer> orders = new ArrayList<>();
+        for (int length : List.of(600, 6_000_000)) {
+            ParsedModel parsed = ModelReader.parse(Models.sources("""
+      module Job { place working = 1, done  transition finish : working[500, %d] -> done  transition again : done[10, 20] -> working }
+      configuration A { instance job : Job }
+      configuration B extends A {}
+      initial A
+      switch there : A -> B keep all
+      switch back : B -> A %s
+      property ends : job.working leads to job.done""".formatted(length, restarts ? "" : "keep all")));
+            Task task =
+                    new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+            try (Owners owners = new Owners(task, 2, 1, 0, Method.ZONES)) {
+                Verdict verdict = ClaimJudge.judge(task, owners.sets).getFirst();
+
+                assertThat(verdict.holds()).isEqualTo(!restarts);
+                assertThat(verdict.value()).isEqualTo(restarts ? null : BigInteger.valueOf(length));
+                orders.add(owners.given.size());
+            }
+        }
+        assertThat(orders.getLast()).isLessThan(3 * orders.getFirst());
     }
 
     @ParameterizedTest

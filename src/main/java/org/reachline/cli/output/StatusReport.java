@@ -1,5 +1,7 @@
 package org.reachline.cli.output;
 
+import org.reachline.check.Status;
+
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -127,7 +129,7 @@ public final class StatusReport {
                     job.owner(),
                     DATE.format(SystemZone.toLocal(Instant.ofEpochMilli(job.submittedMillis()))),
                     job.status().word() + phase(job.progress()) + verdict(job) + otherEndings(job),
-                    Wording.number(states));
+                    job.status() == Status.DECIDED ? "-" : Wording.number(states));
         }
         return table.lines();
     }

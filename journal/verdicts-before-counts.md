@@ -1,0 +1,71 @@
+# Verdicts before counts
+
+## The problem
+
+A check gave its verdicts only once every state was counted. A line of 40 modes in milliseconds has too many states for that, so it got no verdict at all, although walks and proofs on interfaces can decide it in seconds.
+Those *deciders* needed a way into a job: cores and memory from the scheduler, a way to survive a lost node, and a result that tells what was proved and what is open. Checks that the count answers quickly were not to get slower.
+
+## One board for all deciders
+
+`ModelQuestions` lists all that a check judges, and deciders post to a `Board`. Every question has the form "no run reaches this": a proof passes it, and a real run fails it. "Is this mode entered?" and "does the trigger ever come?" are asked in that form too, so the board has one rule for all.
+The board replays a failure before it takes it, and the job's driver replays it again. If a run contradicts a proof, the board drops **all** proofs, since they may share the wrong step.
+
+The result is worded by the classes that word a count's. On 300 random models, a decider that lists all states gives the count's findings, and each of the count's warnings is either given or named as unjudged (`DecidedResultTest`).
+
+## Where the deciders run
+
+| Option | For | Against |
+|---|---|---|
+| In the job's driver, on cores lent by the scheduler | The model is already parsed there. | Jobs are driven on at most 48 nodes, so 400 nodes would not be used. The old model that all revisions are compared with would be decided by each of them at once. |
+| A task that carries the model's files | Small | The gate checks derived models, which have no files. |
+| A canonical task | A renamed revision would be found in the store. | It drops the stations' names and the required events, which the proofs and the result need. |
+| **A task that carries the parsed model** | Shared, retried, preempted and adopted by a new leader like any other | It needs a format. |
+
+Only the last was built; the others were reasoned. CBOR would write the formulas and transitions that modes share as a tree. `ModelBytes` writes each distinct value once.
+The full factory takes 152 kB, 0.33 s to write and 0.14 s to read in a cold JVM, beside 0.94 s for parsing it. The same bytes, with the build's version, are the key of the stored board. So a comment that moves a line misses that entry, and finds the proofs in the ladder's own entries.
+
+The task runs in a composition's lane, which already has no checkpoints. It grows only on its first node. Its board travels as its interim answer, so a later attempt starts with the verdicts of a lost one.
+
+## When they start
+
+With `--verdicts-only` they start at once. A count starts beside them if the model has at most 100 transitions or no delay over 20 units, and otherwise when they leave something open, or after 60 s. These numbers are guesses, and were not tuned.
+
+Where counts are wanted, the first design started the deciders after 2 s as a speculative task. That was a wrong guess: the allocator gives a speculative task a core *before* it widens a search, so the deciders took cores from the end of a night.
+41 small revisions in tenths on 16 threads, with walks as the only deciders, timed in turn:
+
+| | Wall time, s |
+|---|---|
+| Without deciders | 17.3, 19.6, 16.3 |
+| Speculative after 2 s | 18.8, 19.5, 17.2 |
+
+Now they start after 5 s, and get only cores that no run can use. They become needed once the job's running tasks have had 60 s of processor time, at a quarter of the time limit, or when the count meets a limit.
+NIGHT
+
+A faulty revision gets 60 s for its other verdicts. Its count is speculative, so that a night's faulty revisions do not take the cores of those that have no verdict yet.
+
+## A count that meets a limit
+
+The result is then always `decided`, even if nothing was decided. Making that depend on what the deciders had reached would have made the status depend on timing. The groups of modes that were counted keep their counts and verdicts (`FailedCount`).
+An unbounded model, a defect and a full heap on the driver's node still give `failed`: the first two are no limits, and the last is retried elsewhere.
+
+Three tests expected `failed` at a limit. `ClusterJobTest` and `MorningTest.aTimeLimitEndsACheck` now expect the same error in a decided result. `ExtremeJobsTest` holds a decided result against the complete one.
+`MorningTest.aTimeLimitKeepsWhatTheSearchHasMet` keeps its assertions and adds `--keep-graph`, since a walk would otherwise find the violation that the search is to keep.
+
+## Measured
+
+The full factory in milliseconds with `--verdicts-only`, on a quiet machine, three runs each:
+
+| Work | Time |
+|---|---|
+| Cold, 8 threads | 7.1 to 8.0 s |
+| An edit after its parent, 8 threads | 5.7 to 6.8 s |
+| A revision that was decided before | 1.6 to 1.8 s |
+| 64 revisions, 32 threads | 59 had ended after 110 s. Five had not after 125 s. In the one that was looked at, no proof decides the takt, and its count is out of reach. |
+
+On four node processes of one thread each, five revisions and their old model took 57 s, although a node was killed while it decided one.
+In the scheduler's simulation, 300 tasks of 15 s take under 176 s on one node of 32 cores, and under 60 s on 400 nodes of one core of which about 20 are killed (`DecidingTasksTest`).
+
+## Not done
+
+The search and composition were not put behind a common `Solver` interface. Zones became a kind of clock set, and the deciders take a whole model, so it would have had no third user.
+What the deciders leave open goes to a count of the whole model with all its properties, and not of the open ones alone.

@@ -39,7 +39,7 @@ Where counts are wanted, the first design started the deciders after 2 s as a sp
 | Speculative after 2 s | 18.8, 19.5, 17.2 |
 
 Now they start after 5 s, and get only cores that no run can use. They become needed once the job's running tasks have had 60 s of processor time, at a quarter of the time limit, or when the count meets a limit.
-NIGHT
+
 
 A faulty revision gets 60 s for its other verdicts. Its count is speculative, so that a night's faulty revisions do not take the cores of those that have no verdict yet.
 

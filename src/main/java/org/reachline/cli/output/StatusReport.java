@@ -1,7 +1,5 @@
 package org.reachline.cli.output;
 
-import org.reachline.check.Status;
-
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -14,6 +12,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.leftover.Leftover;
+import org.reachline.check.Status;
 import org.reachline.check.report.AgainstText;
 import org.reachline.check.report.TextTable;
 import org.reachline.check.report.VerdictText;

@@ -12,11 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
-import org.reachline.check.Failures;
 import org.reachline.check.Result;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
@@ -141,11 +139,12 @@ public final class ClusterRunner implements TaskRunner {
                 options.verdictsOnly() && !QuickCounts.isSmall(model.model()) ? DECIDING_A_LINE : Estimate.UNKNOWN;
         TaskSpec spec =
                 TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal());
-        DecidingRequest request = new DecidingRequest(requests, open);
+        RequestedRun request = new RequestedRun(requests, open);
         lookups.execute(() -> planner.deciders()
                 .stored(task, options)
                 .ifPresentOrElse(
-                        request.answer()::complete, () -> request.ask(spec, ClusterRunner::answerOf, lookups)));
+                        request.answer()::complete,
+                        () -> request.ask(spec, reply -> request.answer().complete(answerOf(reply)), lookups)));
         return request;
     }
 
@@ -262,16 +261,14 @@ public final class ClusterRunner implements TaskRunner {
                 NoVerdictException.Reason.OVER_BUDGET, "gave up after repeated failures; the last: " + lastCause);
     }
 
-    private final class RemoteRun implements TaskRun {
+    private final class RemoteRun extends RequestedRun {
         private final Scoped origin;
-        private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-        private Optional<String> asked = Optional.empty();
-        private boolean confirmed;
 
         /** The answer of a run that kept no graph. It stands, whatever becomes of the run that is to keep one. */
         private volatile Optional<Answer> withoutGraph = Optional.empty();
 
         RemoteRun(Scoped origin) {
+            super(requests, open);
             this.origin = origin;
         }
 
@@ -282,28 +279,32 @@ public final class ClusterRunner implements TaskRunner {
             TaskSpec plain = TaskSpec.of(task, options, scope, Estimate.UNKNOWN, requests.isLocal());
             Optional<PlannedRace> race = planner.race(task, options);
             TaskSpec spec = race.map(PlannedRace::terms).map(plain::raced).orElse(plain);
-            ask(spec.asked(request.claimNames(), request.questions(), request.patient()), reply -> {
-                Answer given = answerOf(reply);
-                if (race.isPresent()
-                        && !reply.shared()
-                        && reply.ending() instanceof TaskEnding.Answered answered
-                        && answered.took() != null) {
-                    race.orElseThrow().history().accept(answered.took());
-                }
-                if (!options.keepGraph() || !mayYetKeepGraph(reply, given, task)) {
-                    lostGraphs.remove(origin);
-                    if (options.keepGraph() && given.outcome().complete()) {
-                        computedGraphs.add(origin);
-                    }
-                    answer.complete(given);
-                } else if (scope.isEmpty() && !graphRetries.storeIsDisturbed().getAsBoolean()) {
-                    withoutGraph = Optional.of(given);
-                    ask(KEEPING_GRAPH);
-                } else {
-                    lostGraphs.add(origin);
-                    answer.complete(given);
-                }
-            });
+            ask(
+                    spec.asked(request.claimNames(), request.questions(), request.patient()),
+                    reply -> {
+                        Answer given = answerOf(reply);
+                        if (race.isPresent()
+                                && !reply.shared()
+                                && reply.ending() instanceof TaskEnding.Answered answered
+                                && answered.took() != null) {
+                            race.orElseThrow().history().accept(answered.took());
+                        }
+                        if (!options.keepGraph() || !mayYetKeepGraph(reply, given, task)) {
+                            lostGraphs.remove(origin);
+                            if (options.keepGraph() && given.outcome().complete()) {
+                                computedGraphs.add(origin);
+                            }
+                            answer().complete(given);
+                        } else if (scope.isEmpty()
+                                && !graphRetries.storeIsDisturbed().getAsBoolean()) {
+                            withoutGraph = Optional.of(given);
+                            ask(KEEPING_GRAPH);
+                        } else {
+                            lostGraphs.add(origin);
+                            answer().complete(given);
+                        }
+                    },
+                    lookups);
         }
 
         private boolean mayYetKeepGraph(LeaderOrder.Reply reply, Answer given, byte[] task) {
@@ -312,50 +313,14 @@ public final class ClusterRunner implements TaskRunner {
                     && !planner.hasKeptGraph(task);
         }
 
-        private synchronized void ask(TaskSpec task, Consumer<LeaderOrder.Reply> onReply) {
-            if (!answer.isDone()) {
-                asked = Optional.of(task.run());
-                var _ = open.join(task, confirmed, this)
-                        .thenAcceptAsync(onReply, lookups)
-                        .exceptionally(failure -> {
-                            withoutGraph.ifPresentOrElse(answer::complete, () -> answer.completeExceptionally(failure));
-                            return null;
-                        });
-            }
-        }
-
         @Override
-        public CompletableFuture<Answer> answer() {
-            return answer;
-        }
-
-        @Override
-        public synchronized List<Sighting> sightings() {
-            return asked.map(requests::sightings).orElse(List.of());
+        void fail(Throwable failure) {
+            withoutGraph.ifPresentOrElse(answer()::complete, () -> super.fail(failure));
         }
 
         @Override
         public synchronized Optional<Answer> interim() {
-            return withoutGraph.filter(given -> given.outcome().complete()).or(() -> asked.flatMap(requests::interim));
-        }
-
-        @Override
-        public synchronized void confirm() {
-            if (!confirmed) {
-                confirmed = true;
-                asked.ifPresent(requests::confirm);
-            }
-        }
-
-        @Override
-        public void cancel() {
-            if (answer.completeExceptionally(Failures.cancelled())) {
-                withdraw();
-            }
-        }
-
-        private synchronized void withdraw() {
-            asked.ifPresent(run -> open.leave(run, this));
+            return withoutGraph.filter(given -> given.outcome().complete()).or(super::interim);
         }
     }
 }

@@ -1,38 +1,51 @@
 package org.reachline.cluster.engine;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.explore.shard.Sighting;
 
-/** A job's request to have its whole model decided: by the store if it can, and otherwise by whichever node the leader picks. Thread-safe. */
-final class DecidingRequest implements TaskRun {
+/** A run that a job asks the leader for, and that whichever nodes the leader picks answer. Thread-safe. */
+class RequestedRun implements TaskRun {
     private final Engine.TaskRequests requests;
     private final OpenRequests open;
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private Optional<String> asked = Optional.empty();
     private boolean confirmed;
 
-    DecidingRequest(Engine.TaskRequests requests, OpenRequests open) {
+    RequestedRun(Engine.TaskRequests requests, OpenRequests open) {
         this.requests = requests;
         this.open = open;
     }
 
-    /** Asks the leader, unless the request has been cancelled. The executor opens the reply. */
-    synchronized void ask(TaskSpec task, Function<LeaderOrder.Reply, Answer> opener, Executor executor) {
+    /** Asks the leader, unless the run is answered or cancelled. The executor takes the reply, and what that throws ends the run. */
+    synchronized void ask(TaskSpec task, Consumer<LeaderOrder.Reply> onReply, Executor executor) {
         if (!answer.isDone()) {
             asked = Optional.of(task.run());
             var _ = open.join(task, confirmed, this)
-                    .thenApplyAsync(opener, executor)
-                    .thenApply(answer::complete)
-                    .exceptionally(answer::completeExceptionally);
+                    .thenAcceptAsync(onReply, executor)
+                    .exceptionally(failure -> {
+                        fail(failure);
+                        return null;
+                    });
         }
+    }
+
+    void fail(Throwable failure) {
+        answer.completeExceptionally(failure);
+    }
+
+    @Override
+    public synchronized List<Sighting> sightings() {
+        return asked.map(requests::sightings).orElse(List.of());
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.reachline.check;
 
+import java.util.Objects;
+import org.reachline.model.Property;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
@@ -114,6 +117,11 @@ public record Counterexample(
     public boolean concernsClaim() {
         return concernsOwnProperty()
                 || (kind == Kind.PROPERTY && Allowance.FAIR_PATH_EXISTS.word().equals(property));
+    }
+
+    /** Whether it shows this property to fail. */
+    public boolean concerns(Property stated) {
+        return stated.name().equals(property) && Objects.equals(stated.configuration(), judgedIn);
     }
 
     /** Returns the configuration that the finding belongs to, or null if that is the whole graph or not known. */

@@ -47,6 +47,7 @@ public final class Main {
             QueryCommand.class,
             SimulateCommand.class,
             ReplayCommand.class,
+            DiagramCommand.class,
             ExportCommand.class,
             ClusterCommand.class,
             CatalogCommand.class,

@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import com.google.common.collect.ObjectArrays;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
@@ -24,6 +26,12 @@ record CommandRun(int exitCode, String out, String err) {
         int exitCode = Main.run(
                 new PrintWriter(out), new PrintWriter(err), words(arguments).toArray(String[]::new));
         return new CommandRun(exitCode, out.toString(), err.toString());
+    }
+
+    /** Checks a model in this process, with a store beside it. */
+    static CommandRun check(Path model, Object... options) {
+        Object[] command = {"check", model, "--threads", 2, "--data", model.resolveSibling("data")};
+        return of(ObjectArrays.concat(command, options, Object.class));
     }
 
     /** Runs a program as a process of its own, in a folder and in the plainest locale. */

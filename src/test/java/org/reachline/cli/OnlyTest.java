@@ -156,7 +156,6 @@ class OnlyTest {
 
     private CommandRun check(String model, Object... options) throws IOException {
         Path file = Files.writeString(folder.resolve("line.tnces"), model);
-        return CommandRun.of(ObjectArrays.concat(
-                new Object[] {"check", file, "--threads", 2, "--data", folder.resolve("data")}, options, Object.class));
+        return CommandRun.check(file, options);
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import org.reachline.model.language.ModelReader;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -69,7 +71,7 @@ class OutputFilesTest {
         Ticket broken = new Ticket(CompletableFuture.completedFuture(result), () -> Progress.NONE, () -> {
             throw new IllegalArgumentException("the job has expired");
         });
-        Ticket whole = new Ticket(broken.result(), broken.progress(), () -> Models.parse(Models.PUSHER));
+        Ticket whole = new Ticket(broken.result(), broken.progress(), () -> ModelReader.parse(Models.sources(Models.PUSHER)));
         Path junit = folder.resolve("junit.xml");
         Reporting reporting = new Reporting();
         StringWriter out = new StringWriter();
@@ -100,7 +102,7 @@ class OutputFilesTest {
                 command,
                 List.of("large", "small"),
                 job -> new Ticket(
-                        requireNonNull(results.get(job)), () -> Progress.NONE, () -> Models.parse(Models.PUSHER)));
+                        requireNonNull(results.get(job)), () -> Progress.NONE, () -> ModelReader.parse(Models.sources(Models.PUSHER))));
 
         assertThat(exitCode).isEqualTo(3);
         assertThat(out.toString().lines())

@@ -115,7 +115,7 @@ class SweepTest {
     }
 
     @Test
-    void aClusterKeepsEachJobsValuesAndSelectionAndLinksToIt() throws Exception {
+    void aClusterKeepsEachJobsValuesAndSelectionAndLinksToItAndReplaysIt() throws Exception {
         CommandRun.clusterUp(folder, 1, ReservedPorts.take(4)).expect(0);
         try {
             Path cluster = folder.resolve("cluster/cluster.json");
@@ -134,6 +134,9 @@ class SweepTest {
                     .containsExactly(Map.of("STROKE", 32), Map.of("STROKE", 33));
             assertThat(((Result.Judged) results.getFirst()).leftOut().requirements())
                     .contains("press.never_down");
+            assertThat(CommandRun.of("replay", "--cluster", cluster, "--job", jobs.get(1), "--finding", "press.cycle").expect(0).out())
+                    .contains("time 350ms: press.rise", "The trace holds. Property press.cycle fails");
+            assertThat(CommandRun.of("replay", "--cluster", cluster, "--job", jobs.get(0)).expect(2).err()).contains("no counterexample");
 
             Path junit = folder.resolve("report.xml");
             String link = "Job (\\S+): https?://[^/]+/#/jobs/\\1";
@@ -146,9 +149,6 @@ class SweepTest {
     }
 
     private CommandRun check(Object... options) {
-        return CommandRun.of(ObjectArrays.concat(
-                new Object[] {"check", model, "--threads", 2, "--data", folder.resolve("data")},
-                options,
-                Object.class));
+        return CommandRun.check(model, options);
     }
 }

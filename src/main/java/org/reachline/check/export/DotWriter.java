@@ -56,7 +56,7 @@ record DotWriter(Model model, Supplier<StateFindings> findings) implements Graph
         return "}\n";
     }
 
-    private static String escape(String text) {
+    static String escape(String text) {
         return LINE.matcher(Printable.line(text))
                 .results()
                 .map(line ->

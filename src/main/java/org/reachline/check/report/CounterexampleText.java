@@ -12,32 +12,27 @@ import org.apache.commons.text.WordUtils;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
 
-/** Tells a counterexample step by step. Of a long one it tells the start and the end. */
+/** Tells a counterexample step by step. Of a long one it tells the steps that lead to the finding, or else the start and the end. */
 final class CounterexampleText {
     private static final int FIRST_STEPS = 10;
     private static final int LAST_STEPS = 30;
     private static final int MOST_REASONS = 40;
+    private static final int MOST_REASONS_AFTER_A_FOLD = 8;
     private static final int MOST_FURTHER_FINDINGS = 200;
     private static final int FIRED_WIDTH = 40;
     private static final int CHANGES_WIDTH = 60;
 
     private CounterexampleText() {}
 
-    /** Tells the shortest few paths, each after an empty line and with all the findings that it shows, and counts the rest. */
+    /** Tells the shortest few paths, each after an empty line and with all the findings that it explains, and counts the rest. */
     static List<String> tell(List<Counterexample> counterexamples, int most, Supplier<Playback> playback) {
-        Map<Object, List<Counterexample>> byPath = counterexamples.stream()
-                .sorted(Counterexample.shortestFirst())
-                .collect(Collectors.groupingBy(
-                        one -> one.traceLeftOut() == null ? one.trace() : one,
-                        LinkedHashMap::new,
-                        Collectors.toList()));
         List<String> lines = new ArrayList<>();
         int untold = counterexamples.size();
-        for (List<Counterexample> alike : Iterables.limit(byPath.values(), most)) {
+        for (FindingGroup group : FindingGroup.of(counterexamples, most, playback)) {
             lines.add("");
-            lines.add(heading(alike.getFirst()) + ":");
-            lines(playback, alike).forEach(line -> lines.add("  " + line));
-            untold -= alike.size();
+            lines.add(heading(group.first()) + ":");
+            Iterables.concat(lines(playback, group.samePath()), group.others()).forEach(line -> lines.add("  " + line));
+            untold -= group.size();
         }
         if (untold > 0) {
             lines.add("");
@@ -80,33 +75,46 @@ final class CounterexampleText {
             model = playback.get().model();
         } catch (UntoldStepsException untold) {
             return withEndings(
-                    storedSteps(counterexample),
+                    storedSteps(counterexample).lines(), MOST_REASONS,
                     alike,
                     one -> one.loop() == null
                             ? List.of(untold.note())
                             : List.of(Endings.repeatsFrom(one.loop()), untold.note()));
         }
         TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
-        Playback.End end = playback.get()
-                .play(
-                        counterexample,
-                        step -> addUnlessLeftOut(
-                                table, counterexample, step.number(), () -> addRows(table, model, step)));
+        LeadingSteps leading = LeadingSteps.of(playback.get(), counterexample).orElse(null);
+        int firstShown = leading == null ? 0 : leading.numbers().stream().skip(Math.max(0, leading.numbers().cardinality() - FIRST_STEPS - LAST_STEPS)).findFirst().orElseThrow();
+        Playback.End end = playback.get().play(counterexample, step -> {
+            if (leading == null) {
+                addUnlessLeftOut(table, counterexample, step.number(), () -> addRows(table, model, step));
+            } else if (step.number() >= firstShown && leading.numbers().get(step.number())) {
+                addRows(table, model, step);
+            }
+        });
         return withEndings(
-                table,
+                leading == null ? table.lines() : withFold(table, leading, counterexample.trace().size()), leading == null ? MOST_REASONS : MOST_REASONS_AFTER_A_FOLD,
                 alike,
                 one -> end.fault() == null ? Endings.explain(model, one, end.state()) : List.of(end.fault()));
     }
 
+    private static List<String> withFold(TextTable table, LeadingSteps leading, int length) {
+        int count = leading.numbers().cardinality();
+        List<String> lines = new ArrayList<>(table.lines());
+        lines.addFirst("Leading to it, %s of %s%s:"
+                .formatted(Wording.count(count, "step"), Wording.some(leading.stations()), count > FIRST_STEPS + LAST_STEPS ? " (the last " + (FIRST_STEPS + LAST_STEPS) + " are shown)" : ""));
+        lines.add("Folded: %s, of %s. --traces writes them all.".formatted(Wording.count(length - count, "step"), leading.foldedInWords()));
+        return lines;
+    }
+
     private static List<String> withEndings(
-            TextTable steps, List<Counterexample> alike, Function<Counterexample, List<String>> ending) {
-        List<String> lines = new ArrayList<>(steps.lines());
-        List<String> reasons = reasons(ending.apply(alike.getFirst()));
+            List<String> steps, int mostReasons, List<Counterexample> alike, Function<Counterexample, List<String>> ending) {
+        List<String> lines = new ArrayList<>(steps);
+        List<String> reasons = reasons(ending.apply(alike.getFirst()), mostReasons);
         lines.add("In the last state:");
         lines.addAll(reasons);
         for (Counterexample further : Iterables.limit(Iterables.skip(alike, 1), MOST_FURTHER_FINDINGS)) {
             lines.add("The same steps show: " + Endings.title(further));
-            reasons(ending.apply(further)).stream()
+            reasons(ending.apply(further), mostReasons).stream()
                     .filter(reason -> !reasons.contains(reason))
                     .forEach(lines::add);
         }
@@ -140,11 +148,11 @@ final class CounterexampleText {
         }
     }
 
-    private static List<String> reasons(List<String> all) {
+    private static List<String> reasons(List<String> all, int most) {
         List<String> lines = new ArrayList<>();
-        all.stream().limit(MOST_REASONS).forEach(reason -> lines.add("  " + reason));
-        if (all.size() > MOST_REASONS) {
-            lines.add("  and " + (all.size() - MOST_REASONS) + " more, which replay lists");
+        all.stream().limit(most).forEach(reason -> lines.add("  " + reason));
+        if (all.size() > most) {
+            lines.add("  and " + (all.size() - most) + " more, which replay lists");
         }
         return lines;
     }

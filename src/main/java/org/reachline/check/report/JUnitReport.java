@@ -1,5 +1,7 @@
 package org.reachline.check.report;
 
+import org.reachline.model.language.ParsedModel;
+
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Suppliers;
@@ -124,11 +126,11 @@ public final class JUnitReport {
      * @param newOnly whether known findings do not count, as in the exit code
      */
     public static JUnitReport of(Result result, Supplier<Model> model, boolean newOnly) {
-        return of(result, model, newOnly, null);
+        return of(result, () -> new ParsedModel(model.get(), List.of()), newOnly, null);
     }
 
     /** Also gives the job's address in the web page, if it has one. */
-    public static JUnitReport of(Result result, Supplier<Model> model, boolean newOnly, @Nullable String link) {
+    public static JUnitReport of(Result result, Supplier<ParsedModel> model, boolean newOnly, @Nullable String link) {
         Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
         Suite suite = switch (result) {
             case Result.Judged judged ->

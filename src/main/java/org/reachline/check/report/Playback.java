@@ -1,5 +1,7 @@
 package org.reachline.check.report;
 
+import org.reachline.model.language.ParsedModel;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.reachline.semantics.interpreter.Interpreter;
 /** Fires counterexamples by their names with the plain interpreter. One thread uses it at a time. */
 public final class Playback {
     private final Model model;
+    private final ParsedModel parsed;
     private final Interpreter interpreter;
     private final Map<String, Integer> switchIndexes;
     private final Map<Integer, Map<String, Integer>> transitionIndexes = new HashMap<>();
@@ -34,13 +37,23 @@ public final class Playback {
             State state, List<Move> moves, @Nullable String fault) {}
 
     public Playback(Model model) {
-        this.model = model;
+        this(new ParsedModel(model, List.of()));
+    }
+
+    public Playback(ParsedModel parsed) {
+        model = parsed.model();
+        this.parsed = parsed;
         interpreter = new Interpreter(model);
         switchIndexes = indexes(model.switches().stream().map(Switch::name).toList());
     }
 
     Model model() {
         return model;
+    }
+
+    /** It has no properties or required events if only the model was given. */
+    ParsedModel parsed() {
+        return parsed;
     }
 
     /** Shows the initial state and each step to the viewer, until the trace ends or an entry is no edge. */

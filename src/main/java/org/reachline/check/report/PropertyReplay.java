@@ -86,8 +86,7 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
 
     private static PropertyReplay ofOwn(ParsedModel parsed, Counterexample claim, List<Move> moves) {
         for (Property property : parsed.properties()) {
-            if (property.name().equals(claim.property())
-                    && Objects.equals(property.configuration(), claim.judgedIn())) {
+            if (claim.concerns(property)) {
                 TraceCheck check = new TraceCheck(
                         new Interpreter(parsed.model()),
                         property.claim(),

@@ -1,5 +1,7 @@
 package org.reachline.check.report;
 
+import org.reachline.model.language.ParsedModel;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -32,7 +34,7 @@ public final class TextReport {
 
     private final @Nullable String link;
 
-    private TextReport(Supplier<Model> model, @Nullable RevisionComparison against, @Nullable String link) {
+    private TextReport(Supplier<ParsedModel> model, @Nullable RevisionComparison against, @Nullable String link) {
         this.link = link;
         this.against = against;
         playback = Suppliers.memoize(() -> new Playback(model.get()));
@@ -40,11 +42,11 @@ public final class TextReport {
 
     /** The model is asked for only if there is a counterexample to tell. */
     public static String of(Result result, Supplier<Model> model) {
-        return of(result, model, null);
+        return of(result, () -> new ParsedModel(model.get(), List.of()), null);
     }
 
     /** Also gives the job's address in the web page, if it has one. */
-    public static String of(Result result, Supplier<Model> model, @Nullable String link) {
+    public static String of(Result result, Supplier<ParsedModel> model, @Nullable String link) {
         TextReport report = new TextReport(model, result.against(), link);
         report.addComparison(result);
         switch (result) {
@@ -106,11 +108,7 @@ public final class TextReport {
                     origin(row.reuse()));
         }
         table.lines().forEach(line -> lines.add("  " + line));
-        addOwnProperties(result);
-        for (PropertyResult property : result.failedProperties()) {
-            lines.add("");
-            VerdictText.failures(property, against).forEach(line -> lines.add("  " + line));
-        }
+        new PropertiesText(result).lines().forEach(line -> lines.add(line.isEmpty() ? line : "  " + line));
         if (!result.undecided().isEmpty()) {
             lines.add("");
             Wording.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
@@ -154,27 +152,6 @@ public final class TextReport {
         }
         if (!places.isEmpty()) {
             lines.add("  Places that were not shown to be bounded: " + Wording.some(places));
-        }
-    }
-
-    private void addOwnProperties(Result.Judged result) {
-        List<PropertyResult> own = result.properties().stream()
-                .filter(property -> Allowance.named(property.name()).isEmpty())
-                .toList();
-        if (!own.isEmpty()) {
-            boolean anyLeast =
-                    own.stream().anyMatch(property -> property.least() != null || property.atLeast() != null);
-            boolean anyProof = own.stream().anyMatch(property -> property.provedBy() != null);
-            TextTable table = new TextTable(
-                    "Property", "Verdict", ">Value", anyLeast ? ">Least" : "", anyProof ? "Decided by" : "");
-            own.forEach(property -> table.add(
-                    property.title(),
-                    property.holds() ? "holds" : "FAILS",
-                    VerdictText.value(property, time -> Wording.time(time, property.unit())),
-                    VerdictText.least(property, time -> Wording.time(time, property.unit())),
-                    Objects.requireNonNullElse(property.provedBy(), "")));
-            lines.add("");
-            table.lines().forEach(line -> lines.add("  " + line));
         }
     }
 

@@ -60,7 +60,7 @@ final class ClusterChecks implements Checks {
                 .exceptionally(failure -> job.exceptionally(_ -> "").join().isEmpty()
                         ? submitter.unsent(model, failure)
                         : resultOf(model, job.join(), ticket.progress().get(), failure));
-        return new Ticket(result, ticket.progress(), () -> ModelReader.read(sourcesOf(job.join())));
+        return new Ticket(result, ticket.progress(), () -> ModelReader.parse(sourcesOf(job.join())));
     }
 
     private Sources sourcesOf(String job) {

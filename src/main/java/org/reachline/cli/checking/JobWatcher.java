@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import org.reachline.model.language.ParsedModel;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
@@ -172,7 +174,7 @@ public final class JobWatcher implements AutoCloseable {
         }
     }
 
-    private Model model(String job) {
-        return ModelReader.read(client.sources(job));
+    private ParsedModel model(String job) {
+        return ModelReader.parse(client.sources(job));
     }
 }

@@ -67,7 +67,7 @@ final class LocalChecks implements Checks {
 
         Ticket start() {
             open.enter(seat -> attempt(seat, Duration.ZERO));
-            return new Ticket(result, () -> progress.get(), () -> ModelReader.read(sources.get()));
+            return new Ticket(result, () -> progress.get(), () -> ModelReader.parse(sources.get()));
         }
 
         private void attempt(OpenModels.Seat seat, Duration spent) {

@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import org.reachline.model.language.ParsedModel;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -13,7 +15,7 @@ import org.reachline.model.task.Progress;
  * @param result completes on a thread that may be used to report it. Further results wait meanwhile, so they cannot pile up.
  * @param model gives the model as it was checked, which takes a while
  */
-public record Ticket(CompletableFuture<Result> result, Supplier<Progress> progress, Supplier<Model> model) {
+public record Ticket(CompletableFuture<Result> result, Supplier<Progress> progress, Supplier<ParsedModel> model) {
     public Ticket map(UnaryOperator<Result> change) {
         return new Ticket(result.thenApply(change), progress, model);
     }

@@ -21,6 +21,8 @@ public enum OutputKind {
             "des \\(0, 0, 1\\)\\s*\\z"
                     + "|des \\(0, \\d+, \\d+\\)\\s+\\(\\d+, \"wait \\d+, (fire|switch) "
                     + "|digraph states \\{\\s+node \\[shape=box];\\s+0 \\[label=\"([^\\n]*, peripheries=2];|[^\\n]{200,}\\z)"),
+    CHART("timing chart", "<svg [^>]*class=\"timing-chart\""),
+    DIAGRAM("diagram", "digraph diagram \\{\\s+// Drawn by reachline diagram"),
     MARKINGS("table of markings", "state\tconfiguration\tmarking\\b"),
     TRACE("counterexample", "\\{\\s*\"kind\"\\s*:\\s*\"(deadlock|invariant|property|run)\"");
 

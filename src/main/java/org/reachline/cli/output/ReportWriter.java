@@ -1,5 +1,7 @@
 package org.reachline.cli.output;
 
+import org.reachline.model.language.ParsedModel;
+
 import com.google.common.base.Suppliers;
 import com.google.common.net.UrlEscapers;
 import java.net.URI;
@@ -52,7 +54,7 @@ record ReportWriter(
     /** Stands in for a result that this command cannot show. It has no status, since it says nothing of the job. */
     record Unshown(String model, String job, String error) {}
 
-    Report write(Result result, Supplier<Model> model) {
+    Report write(Result result, Supplier<ParsedModel> model) {
         try {
             return new JobBudget().call(() -> tell(result, Suppliers.memoize(model::get)));
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
@@ -84,7 +86,7 @@ record ReportWriter(
         }
     }
 
-    private Report tell(Result result, Supplier<Model> model) {
+    private Report tell(Result result, Supplier<ParsedModel> model) {
         // An id that names no job stands in for its model too.
         boolean hasJob = !result.job().isEmpty() && !result.job().equals(result.model());
         String link = page != null && hasJob

@@ -1,5 +1,9 @@
 package org.reachline.model.language;
 
+import org.reachline.model.InstancePaths;
+import java.util.Objects;
+import org.reachline.model.Diagram;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -142,6 +146,23 @@ public final class ModelReader {
                         readPnml(main, sources.asked()).model().configurations().getFirst())
                 : Definitions.of(
                         expansion(files, main, sources.asked().constants()).declarations());
+    }
+
+    /** Draws a module or a configuration, or else the initial one. A PNML net is drawn whole. */
+    public static Diagram diagram(Sources sources, @Nullable String module, @Nullable String configuration) {
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
+        if (main.isXml()) {
+            if (module != null || configuration != null) {
+                throw new ModelException(main.name(), "a PNML net is drawn whole, so name no module or configuration");
+            }
+            return Diagram.ofPlainNet(read(sources).configurations().getFirst());
+        }
+        ModelBuilder builder = new ModelBuilder();
+        expansion(files, main, sources.asked().constants()).declarations().forEach(builder::add);
+        Model model = builder.build(main.name());
+        String name = module != null ? module : Objects.requireNonNullElse(configuration, model.configurations().get(model.initial()).name());
+        return builder.diagram(module != null, InstancePaths.normalized(name), main.name());
     }
 
     /** Returns the names of the constants that a model's files declare. */

@@ -155,7 +155,7 @@ final class MemberText {
                 + unless("[0, inf]", "[" + number(arc.earliest()) + ", " + latest + "]");
     }
 
-    private String condition(Member.Condition condition) {
+    String condition(Member.Condition condition) {
         return switch (condition) {
             case Member.Test test -> test(test);
             case Member.Junction(boolean needsAll, List<Member.Condition> parts)

@@ -1,5 +1,9 @@
 package org.reachline.model.language.text;
 
+import org.reachline.model.language.diagnostic.Excerpts;
+import org.reachline.model.language.diagnostic.Spelling;
+import org.reachline.model.Diagram;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Interners;
@@ -53,6 +57,7 @@ public final class ModelBuilder {
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
     private final EventReceivers receivers = new EventReceivers(budget);
     private final Set<FindingRules.DeclaredTransition> mayNeverFire = new HashSet<>();
+    private Namespace<MemberBlock> resolvedConfigurations = new Namespace<>("configuration");
     private @Nullable ClockUnit unit;
 
     public void add(Declaration declaration) {
@@ -76,6 +81,7 @@ public final class ModelBuilder {
         constants.resolve();
         Rules rules = settings.rules();
         Namespace<MemberBlock> blocks = checkedConfigurations();
+        resolvedConfigurations = blocks;
         if (blocks.size() == 0) {
             throw new ModelException(new Location(mainFile, 1, 1), "the model has no configuration");
         }
@@ -99,6 +105,19 @@ public final class ModelBuilder {
             unkeptInstances.addAll(flattener.unkept(declared, changes.getLast()));
         }
         return new Model(nets, changes, rules, settings.initial(blocks), unit);
+    }
+
+    /** Draws a module, or else a configuration. The model must be {@link #build built}. */
+    public Diagram diagram(boolean ofModule, String name, String mainFile) {
+        Namespace<MemberBlock> blocks = ofModule ? modules : resolvedConfigurations;
+        // A module that loops or constants have shaped in several ways has a name for each, such as Drive(jams=1).
+        List<String> matches = blocks.names().contains(name) ? List.of(name) : blocks.names().stream().filter(other -> other.startsWith(name + "(") || other.startsWith(name + "[")).toList();
+        if (matches.size() != 1) {
+            throw new ModelException(mainFile, matches.isEmpty()
+                    ? "the model has no %s '%s'%s".formatted(ofModule ? "module" : "configuration", Excerpts.of(name, Limit.NAME_LENGTH.maximum()), Spelling.suggestion(name, blocks.names()))
+                    : "'%s' has %s forms; name one, such as '%s' or '%s'".formatted(name, matches.size(), matches.getFirst(), matches.getLast()));
+        }
+        return new BlockDiagram(blocks.find(matches.getFirst()).orElseThrow(), modules, unit).draw();
     }
 
     private void noteIdleTransitions(InstanceScope scope) {

@@ -1,0 +1,73 @@
+package org.reachline.cli;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.model.language.ModelReader;
+import java.io.IOException;
+import org.reachline.model.InstancePaths;
+import org.junit.jupiter.api.Test;
+import com.google.common.collect.ObjectArrays;
+import org.reachline.model.Instance;
+import java.util.List;
+import java.nio.file.Files;
+import org.reachline.testing.Models;
+import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class DiagramCommandTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void drawsAConfigurationWithAllThatItInherits() throws IOException {
+        assertThat(draw(pusher(), "--configuration", "Slow"))
+                .contains("0 [label=\"ctl\\n: Pusher\"", "1 [label=\"cyl\\n: Cylinder(5)\"")
+                .contains("0 -> 1 [label=\"push \u2192 extend\\npull \u2192 retract\", color=firebrick")
+                .contains("1 -> 0 [label=\"home \u2192 home\", color=steelblue");
+        assertThat(draw(pusher())).contains("label=\"Fast\"", "Cylinder(3)");
+    }
+
+    @Test
+    void drawsAModulesPlacesTransitionsTimesAndPorts() throws IOException {
+        assertThat(draw(pusher(), "--module", "Cylinder"))
+                .contains("[label=\"retracted\\n\u25CF\", shape=ellipse]", "[label=\"[travel, inf]\"]", "[label=\"extend\", shape=cds]", "[label=\"home\\n= retracted\", shape=cds]");
+    }
+
+    @Test
+    void drawsEachModuleOfTheFactory() throws IOException {
+        Path factory = Path.of("examples/factory/main.tnces");
+        List<String> modules = InstancePaths.in(ModelReader.read(factory).configurations().getFirst()).map(Instance::module).distinct().toList();
+        assertThat(modules).hasSizeGreaterThan(10);
+        for (String module : modules) {
+            assertThat(draw(factory, "--module", module)).contains("label=\"" + module + "\"", " -> ");
+        }
+    }
+
+    @Test
+    void aNetsNamesStayText() throws IOException {
+        Path net = Files.writeString(folder.resolve("net.pnml"), """
+                <pnml><net id="n" type="http://www.pnml.org/version-2009/grammar/ptnet"><page id="g">
+                <place id='a"];\\N'/><transition id="t"/><arc id="x" source='a"];\\N' target="t"/>
+                </page></net></pnml>
+                """);
+        assertThat(draw(net)).contains("0 [label=\"a\\\"];\\\\N\", shape=ellipse]", "0 -> 1");
+    }
+
+    @Test
+    void refusesAnUnknownNameAndAFileOfAnotherKind() throws IOException {
+        assertThat(CommandRun.of("diagram", pusher(), "--module", "Cylindre").expect(2).err()).contains("no module 'Cylindre'", "'Cylinder'");
+        Path own = Files.writeString(folder.resolve("own.dot"), "digraph diagram { a -> b }");
+        CommandRun.of("diagram", pusher(), "-o", own).expect(2);
+        assertThat(own).hasContent("digraph diagram { a -> b }");
+    }
+
+    private Path pusher() throws IOException {
+        return Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
+    }
+
+    /** Joins the pieces of each string, as Graphviz does. */
+    private String draw(Path model, Object... options) throws IOException {
+        Path file = folder.resolve("out.dot");
+        CommandRun.of(ObjectArrays.concat(new Object[] {"diagram", model, "-o", file}, options, Object.class)).expect(0);
+        return Files.readString(file).replace("\" + \"", "");
+    }
+}

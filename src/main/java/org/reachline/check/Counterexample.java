@@ -1,18 +1,17 @@
 package org.reachline.check;
 
-import java.util.Objects;
-import org.reachline.model.Property;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.Property;
 import org.reachline.model.Transition;
 import org.reachline.model.language.text.Allowance;
 

@@ -1,36 +1,46 @@
 package org.reachline.cli;
 
-import picocli.CommandLine.Command;
-import java.nio.file.Path;
-import org.reachline.model.language.Sources;
-import org.reachline.cli.output.SingleOutput;
-import org.reachline.cli.output.OutputKind;
-import org.reachline.cli.checking.InputFiles;
-import org.reachline.check.export.DiagramDot;
-import org.reachline.cli.option.ConstantValues;
-import picocli.CommandLine.Parameters;
-import org.reachline.cli.exit.ExitCode;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Mixin;
-import org.reachline.model.language.ModelReader;
-import java.io.IOException;
-import picocli.CommandLine.Option;
-import org.reachline.model.Diagram;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.export.DiagramDot;
+import org.reachline.cli.checking.InputFiles;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.ConstantValues;
+import org.reachline.cli.output.OutputKind;
+import org.reachline.cli.output.SingleOutput;
+import org.reachline.model.Diagram;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "diagram", description = "Draw a configuration's wiring or a module's net, as a file for Graphviz.")
 final class DiagramCommand implements Callable<Integer> {
     @Parameters(paramLabel = "MODEL", description = "A .tnces or .pnml file.")
     private Path modelFile;
 
-    @Option(names = {"-o", "--output"}, paramLabel = "FILE.dot", description = "Where to write. Default: standard output.")
+    @Option(
+            names = {"-o", "--output"},
+            paramLabel = "FILE.dot",
+            description = "Where to write. Default: standard output.")
     private Path output = Path.of("-");
 
-    @Option(names = "--configuration", paramLabel = "NAME", description = "Draw this configuration. Default: the initial one.")
+    @Option(
+            names = "--configuration",
+            paramLabel = "NAME",
+            description = "Draw this configuration. Default: the initial one.")
     private @Nullable String configuration;
 
-    @Option(names = "--module", paramLabel = "NAME", description = "Draw this module's net, or its wiring if it is composite.")
+    @Option(
+            names = "--module",
+            paramLabel = "NAME",
+            description = "Draw this module's net, or its wiring if it is composite.")
     private @Nullable String module;
 
     @Mixin

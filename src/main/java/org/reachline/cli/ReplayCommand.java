@@ -1,50 +1,51 @@
 package org.reachline.cli;
 
-import org.reachline.check.report.InstanceFilter;
-import org.reachline.cli.option.FormulaFile;
-import org.reachline.check.report.Playback;
-import org.reachline.check.report.Endings;
-import picocli.CommandLine.Command;
-import java.nio.file.Path;
-import org.reachline.model.language.Sources;
-import org.reachline.check.report.Markings;
-import org.reachline.cli.output.OutputKind;
-import org.reachline.model.language.ParsedModel;
-import org.reachline.cli.checking.InputFiles;
-import java.util.Objects;
-import org.reachline.check.Findings;
-import picocli.CommandLine.Parameters;
-import java.time.Duration;
-import org.reachline.check.Result;
-import picocli.CommandLine.Spec;
-import org.reachline.cli.exit.ExitCode;
-import org.jspecify.annotations.Nullable;
-import org.reachline.cli.option.ConnectionOption;
-import org.reachline.model.Claim;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Mixin;
-import org.reachline.check.Finding;
-import picocli.CommandLine.Model.CommandSpec;
-import java.io.IOException;
-import picocli.CommandLine.Option;
-import org.reachline.cluster.web.ClusterClient;
-import java.util.stream.Stream;
-import java.util.Set;
-import org.reachline.cli.output.SingleOutput;
-import java.util.List;
-import org.reachline.model.Model;
-import org.reachline.check.report.Printable;
-import org.reachline.cli.option.ConstantValues;
-import org.reachline.check.report.Wording;
-import java.util.function.Consumer;
-import org.reachline.cli.checking.TraceInput;
-import org.reachline.check.report.PropertyReplay;
-import org.reachline.check.report.TimingChart;
-import org.reachline.check.Counterexample;
-import org.reachline.model.InstancePaths;
-import org.reachline.model.language.ModelReader;
-import org.reachline.check.report.Step;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Result;
+import org.reachline.check.report.Endings;
+import org.reachline.check.report.InstanceFilter;
+import org.reachline.check.report.Markings;
+import org.reachline.check.report.Playback;
+import org.reachline.check.report.Printable;
+import org.reachline.check.report.PropertyReplay;
+import org.reachline.check.report.Step;
+import org.reachline.check.report.TimingChart;
+import org.reachline.check.report.Wording;
+import org.reachline.cli.checking.InputFiles;
+import org.reachline.cli.checking.TraceInput;
+import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cli.option.ConstantValues;
+import org.reachline.cli.option.FormulaFile;
+import org.reachline.cli.output.OutputKind;
+import org.reachline.cli.output.SingleOutput;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.Claim;
+import org.reachline.model.InstancePaths;
+import org.reachline.model.Model;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Sources;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "replay",
@@ -62,16 +63,28 @@ final class ReplayCommand implements Callable<Integer> {
             description = "A .tnces or .pnml file, and a trace as --traces or simulate writes it.")
     private List<Path> files = List.of();
 
-    @Option(names = "--job", paramLabel = "ID", description = "Take the model of this job, and without a TRACE its shortest counterexample.")
+    @Option(
+            names = "--job",
+            paramLabel = "ID",
+            description = "Take the model of this job, and without a TRACE its shortest counterexample.")
     private @Nullable String job;
 
-    @Option(names = "--finding", paramLabel = "NAME", description = "With --job: take the counterexample of this requirement, or 'NAME in CONFIGURATION'.")
+    @Option(
+            names = "--finding",
+            paramLabel = "NAME",
+            description = "With --job: take the counterexample of this requirement, or 'NAME in CONFIGURATION'.")
     private @Nullable String finding;
 
-    @Option(names = "--instance", paramLabel = "NAME", description = "Show only the steps and places of this instance. May be repeated.")
+    @Option(
+            names = "--instance",
+            paramLabel = "NAME",
+            description = "Show only the steps and places of this instance. May be repeated.")
     private List<String> instances = List.of();
 
-    @Option(names = "--chart", paramLabel = "FILE.svg", description = "Also draw a timing chart of the places that change.")
+    @Option(
+            names = "--chart",
+            paramLabel = "FILE.svg",
+            description = "Also draw a timing chart of the places that change.")
     private @Nullable Path chartFile;
 
     @Mixin
@@ -88,14 +101,19 @@ final class ReplayCommand implements Callable<Integer> {
         checkArgument(job == null ? files.size() == 2 : files.size() < 2, "give a MODEL and a TRACE, or --job ID");
         checkArgument(finding == null || (job != null && files.isEmpty()), "--finding needs --job, and no TRACE");
         if (job == null) {
-            return replay(constants.addTo(formulas.addTo(Sources.collect(files.getFirst()))), TraceInput.read(files.getLast()));
+            return replay(
+                    constants.addTo(formulas.addTo(Sources.collect(files.getFirst()))),
+                    TraceInput.read(files.getLast()));
         }
-        checkArgument(constants.values().isEmpty() && formulas.file() == null, "a job keeps its own --set and --formulas");
+        checkArgument(
+                constants.values().isEmpty() && formulas.file() == null, "a job keeps its own --set and --formulas");
         try (ClusterClient client = connection.open()) {
             Sources sources = client.sources(job);
             return replay(
                     sources.asking(sources.asked().confinedTo(List.of())),
-                    files.isEmpty() ? TraceInput.of(chosenIn(client.result(job, Duration.ZERO))) : TraceInput.read(files.getFirst()));
+                    files.isEmpty()
+                            ? TraceInput.of(chosenIn(client.result(job, Duration.ZERO)))
+                            : TraceInput.read(files.getFirst()));
         }
     }
 
@@ -105,13 +123,28 @@ final class ReplayCommand implements Callable<Integer> {
                 .filter(found -> found.traceLeftOut() == null && findings.contains(Finding.of(found)))
                 .sorted(Counterexample.shortestFirst())
                 .toList();
-        checkArgument(!all.isEmpty(), "job %s is %s, and has no counterexample with a trace", job, result.status().word());
+        checkArgument(
+                !all.isEmpty(),
+                "job %s is %s, and has no counterexample with a trace",
+                job,
+                result.status().word());
         String name = finding == null ? null : InstancePaths.normalized(finding);
         return all.stream()
-                .filter(found -> name == null || Stream.of(Finding.of(found).name(), Finding.of(found).rule(), Finding.of(found).rule() + " in " + found.site()).anyMatch(name::equals))
+                .filter(found -> name == null
+                        || Stream.of(
+                                        Finding.of(found).name(),
+                                        Finding.of(found).rule(),
+                                        Finding.of(found).rule() + " in " + found.site())
+                                .anyMatch(name::equals))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("job %s has no trace of '%s', but of %s"
-                        .formatted(job, name, Wording.some(all.stream().map(found -> Finding.of(found).rule()).distinct().toList()))));
+                        .formatted(
+                                job,
+                                name,
+                                Wording.some(all.stream()
+                                        .map(found -> Finding.of(found).rule())
+                                        .distinct()
+                                        .toList()))));
     }
 
     private int replay(Sources sources, TraceInput file) throws IOException {
@@ -122,10 +155,17 @@ final class ReplayCommand implements Callable<Integer> {
         Consumer<Step> printer = step -> show(model, step, filter, file.trace().size());
         Consumer<Step> viewer = chartFile == null ? printer : printer.andThen(chart);
         Counterexample claim = file.claim();
-        Playback.End end = claim == null ? new Playback(model).follow(file.trace(), viewer) : new Playback(model).play(claim, viewer);
+        Playback.End end = claim == null
+                ? new Playback(model).follow(file.trace(), viewer)
+                : new Playback(model).play(claim, viewer);
         if (chartFile != null && end.fault() == null) {
             InputFiles inputs = new InputFiles(files).and(formulas.file()).and(connection);
-            SingleOutput.write("--chart", chartFile, OutputKind.CHART, inputs, chart.toSvg(claim == null ? "A run" : Endings.title(claim)));
+            SingleOutput.write(
+                    "--chart",
+                    chartFile,
+                    OutputKind.CHART,
+                    inputs,
+                    chart.toSvg(claim == null ? "A run" : Endings.title(claim)));
         }
         return claim == null ? judgeRun(model, file, end) : judge(parsed, claim, file.query() != null, end);
     }
@@ -150,7 +190,8 @@ final class ReplayCommand implements Callable<Integer> {
     private int judgeRun(Model model, TraceInput run, Playback.End end) {
         String last = model.configurations().get(end.state().configuration()).name();
         if (end.fault() != null || !last.equals(run.configuration())) {
-            return refute(Objects.requireNonNullElse(end.fault(), "the trace ends in " + last + ", not in " + run.configuration()));
+            return refute(Objects.requireNonNullElse(
+                    end.fault(), "the trace ends in " + last + ", not in " + run.configuration()));
         }
         print("The trace holds. It is a run of the model, and claims no fault.");
         return ExitCode.CLEAN;
@@ -168,7 +209,8 @@ final class ReplayCommand implements Callable<Integer> {
             return;
         }
         print("Step %s, time %s: %s".formatted(step.number(), model.time(step.time()), step.action()));
-        String configuration = model.configurations().get(step.after().configuration()).name();
+        String configuration =
+                model.configurations().get(step.after().configuration()).name();
         print("  " + configuration + ": " + String.join(" ", Markings.describe(model, step.after(), filter)));
     }
 

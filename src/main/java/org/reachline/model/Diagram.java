@@ -30,22 +30,38 @@ public record Diagram(String title, List<Node> nodes, List<Arrow> arrows) {
         List<Node> nodes = new ArrayList<>();
         List<Arrow> arrows = new ArrayList<>();
         IntFunction<String> place = index -> "place " + net.places().get(index).name();
-        net.places().forEach(one -> nodes.add(place("place " + one.name(), one.name(), Integer.toString(one.tokens()))));
+        net.places()
+                .forEach(one -> nodes.add(place("place " + one.name(), one.name(), Integer.toString(one.tokens()))));
         for (Transition transition : net.transitions()) {
             String id = "transition " + transition.name();
             nodes.add(new Node(id, Shape.TRANSITION, List.of(transition.name())));
-            transition.takes().forEach(take -> arrows.add(arc(place.apply(take.place()), id, Integer.toString(take.weight()), "")));
-            transition.puts().forEach(put -> arrows.add(arc(id, place.apply(put.place()), Integer.toString(put.weight()), "")));
-            transition.tests().filter(test -> test.place() != Transition.Test.NO_PLACE).forEach(test -> arrows.add(new Arrow(place.apply(test.place()), id, Flow.CONDITION, List.of((test.atLeast() ? ">= " : "< ") + test.threshold()))));
+            transition
+                    .takes()
+                    .forEach(take ->
+                            arrows.add(arc(place.apply(take.place()), id, Integer.toString(take.weight()), "")));
+            transition
+                    .puts()
+                    .forEach(put -> arrows.add(arc(id, place.apply(put.place()), Integer.toString(put.weight()), "")));
+            transition
+                    .tests()
+                    .filter(test -> test.place() != Transition.Test.NO_PLACE)
+                    .forEach(test -> arrows.add(new Arrow(
+                            place.apply(test.place()),
+                            id,
+                            Flow.CONDITION,
+                            List.of((test.atLeast() ? ">= " : "< ") + test.threshold()))));
         }
         return new Diagram(net.name(), nodes, arrows);
     }
 
     public static Node place(String id, String name, String tokens) {
-        return new Node(id, Shape.PLACE, tokens.equals("0") ? List.of(name) : List.of(name, tokens.equals("1") ? "\u25CF" : "\u25CF " + tokens));
+        return new Node(
+                id,
+                Shape.PLACE,
+                tokens.equals("0") ? List.of(name) : List.of(name, tokens.equals("1") ? "\u25CF" : "\u25CF " + tokens));
     }
 
-    /** @param interval is empty if it is the default */
+    /** Returns an arc of tokens. Its interval is empty if it is the default. */
     public static Arrow arc(String from, String to, String weight, String interval) {
         return new Arrow(from, to, Flow.TOKENS, List.of(((weight.equals("1") ? "" : weight + " ") + interval).strip()));
     }

@@ -1,9 +1,8 @@
 package org.reachline.cli;
 
-import com.google.common.collect.ObjectArrays;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,17 +1,18 @@
 package org.reachline.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.reachline.model.language.ModelReader;
-import java.io.IOException;
-import org.reachline.model.InstancePaths;
-import org.junit.jupiter.api.Test;
-import com.google.common.collect.ObjectArrays;
-import org.reachline.model.Instance;
-import java.util.List;
-import java.nio.file.Files;
-import org.reachline.testing.Models;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.model.Instance;
+import org.reachline.model.InstancePaths;
+import org.reachline.model.language.ModelReader;
+import org.reachline.testing.Models;
 
 class DiagramCommandTest {
     @TempDir
@@ -29,13 +30,21 @@ class DiagramCommandTest {
     @Test
     void drawsAModulesPlacesTransitionsTimesAndPorts() throws IOException {
         assertThat(draw(pusher(), "--module", "Cylinder"))
-                .contains("[label=\"retracted\\n\u25CF\", shape=ellipse]", "[label=\"[travel, inf]\"]", "[label=\"extend\", shape=cds]", "[label=\"home\\n= retracted\", shape=cds]");
+                .contains(
+                        "[label=\"retracted\\n\u25CF\", shape=ellipse]",
+                        "[label=\"[travel, inf]\"]",
+                        "[label=\"extend\", shape=cds]",
+                        "[label=\"home\\n= retracted\", shape=cds]");
     }
 
     @Test
     void drawsEachModuleOfTheFactory() throws IOException {
         Path factory = Path.of("examples/factory/main.tnces");
-        List<String> modules = InstancePaths.in(ModelReader.read(factory).configurations().getFirst()).map(Instance::module).distinct().toList();
+        List<String> modules = InstancePaths.in(
+                        ModelReader.read(factory).configurations().getFirst())
+                .map(Instance::module)
+                .distinct()
+                .toList();
         assertThat(modules).hasSizeGreaterThan(10);
         for (String module : modules) {
             assertThat(draw(factory, "--module", module)).contains("label=\"" + module + "\"", " -> ");
@@ -54,7 +63,10 @@ class DiagramCommandTest {
 
     @Test
     void refusesAnUnknownNameAndAFileOfAnotherKind() throws IOException {
-        assertThat(CommandRun.of("diagram", pusher(), "--module", "Cylindre").expect(2).err()).contains("no module 'Cylindre'", "'Cylinder'");
+        assertThat(CommandRun.of("diagram", pusher(), "--module", "Cylindre")
+                        .expect(2)
+                        .err())
+                .contains("no module 'Cylindre'", "'Cylinder'");
         Path own = Files.writeString(folder.resolve("own.dot"), "digraph diagram { a -> b }");
         CommandRun.of("diagram", pusher(), "-o", own).expect(2);
         assertThat(own).hasContent("digraph diagram { a -> b }");
@@ -67,7 +79,8 @@ class DiagramCommandTest {
     /** Joins the pieces of each string, as Graphviz does. */
     private String draw(Path model, Object... options) throws IOException {
         Path file = folder.resolve("out.dot");
-        CommandRun.of(ObjectArrays.concat(new Object[] {"diagram", model, "-o", file}, options, Object.class)).expect(0);
+        CommandRun.of(ObjectArrays.concat(new Object[] {"diagram", model, "-o", file}, options, Object.class))
+                .expect(0);
         return Files.readString(file).replace("\" + \"", "");
     }
 }

@@ -1,7 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.model.language.ModelReader;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -32,6 +30,7 @@ import org.reachline.check.Status;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.output.Reporting;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
@@ -71,7 +70,8 @@ class OutputFilesTest {
         Ticket broken = new Ticket(CompletableFuture.completedFuture(result), () -> Progress.NONE, () -> {
             throw new IllegalArgumentException("the job has expired");
         });
-        Ticket whole = new Ticket(broken.result(), broken.progress(), () -> ModelReader.parse(Models.sources(Models.PUSHER)));
+        Ticket whole =
+                new Ticket(broken.result(), broken.progress(), () -> ModelReader.parse(Models.sources(Models.PUSHER)));
         Path junit = folder.resolve("junit.xml");
         Reporting reporting = new Reporting();
         StringWriter out = new StringWriter();
@@ -102,7 +102,9 @@ class OutputFilesTest {
                 command,
                 List.of("large", "small"),
                 job -> new Ticket(
-                        requireNonNull(results.get(job)), () -> Progress.NONE, () -> ModelReader.parse(Models.sources(Models.PUSHER))));
+                        requireNonNull(results.get(job)),
+                        () -> Progress.NONE,
+                        () -> ModelReader.parse(Models.sources(Models.PUSHER))));
 
         assertThat(exitCode).isEqualTo(3);
         assertThat(out.toString().lines())

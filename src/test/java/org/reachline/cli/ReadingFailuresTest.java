@@ -1,14 +1,15 @@
 package org.reachline.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
-import org.junit.jupiter.api.Test;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
 import javax.xml.parsers.DocumentBuilderFactory;
-import com.google.common.io.MoreFiles;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReadingFailuresTest {
     /** A part falls off the belt while a fan turns, and later the bin runs dry. */
@@ -38,14 +39,17 @@ class ReadingFailuresTest {
     @Test
     void aLongTraceShowsTheStepsThatLeadToItsFindingAndCountsTheRest() throws IOException {
         assertThat(check(LINE, "--only", "nothing_falls").expect(1).out())
-                .containsPattern("Leading to it, 2 steps of belt:\n.*\n +10 +95ms +belt.load .*\n +\\d+ +395ms +belt.miss ")
+                .containsPattern(
+                        "Leading to it, 2 steps of belt:\n.*\n +10 +95ms +belt.load .*\n +\\d+ +395ms +belt.miss ")
                 .contains("Folded: 40 steps, of fan (39), belt (1).")
                 .doesNotContain("fan.turn", "belt.flash");
     }
 
     @Test
     void aPropertyOfTheWholeLineIsToldByTheStationsThatItNames() throws IOException {
-        assertThat(check(LINE + "property quick : belt.load leads to belt.miss within 200ms", "--only", "quick").expect(1).out())
+        assertThat(check(LINE + "property quick : belt.load leads to belt.miss within 200ms", "--only", "quick")
+                        .expect(1)
+                        .out())
                 .contains("Leading to it, 2 steps of belt:");
     }
 
@@ -58,9 +62,14 @@ class ReadingFailuresTest {
 
     @Test
     void aFindingWithACauseOfItsOwnGetsItsOwnTrace() throws IOException {
-        String either = LINE.replace("  invariant nothing_falls", "  transition land : riding[300ms, inf] -> feed  invariant nothing_falls").replace("when starved", "when not starved");
+        String either = LINE.replace(
+                        "  invariant nothing_falls",
+                        "  transition land : riding[300ms, inf] -> feed  invariant nothing_falls")
+                .replace("when starved", "when not starved");
         assertThat(check(either).expect(1).out())
-                .contains("Invariant belt.nothing_falls violated in Day, after", "Invariant bin.never_dry violated in Day, after")
+                .contains(
+                        "Invariant belt.nothing_falls violated in Day, after",
+                        "Invariant bin.never_dry violated in Day, after")
                 .doesNotContain("mend it first");
     }
 
@@ -89,18 +98,29 @@ class ReadingFailuresTest {
 
     @Test
     void replayShowsOneInstanceAndDrawsItsPlaces() throws Exception {
-        check(LINE, "--only", "nothing_falls", "--traces", folder.resolve("traces")).expect(1);
+        check(LINE, "--only", "nothing_falls", "--traces", folder.resolve("traces"))
+                .expect(1);
         Path trace = Iterables.getOnlyElement(MoreFiles.listFiles(folder.resolve("traces")));
         Path chart = folder.resolve("chart.svg");
         Object[] command = {"replay", folder.resolve("line.tnces"), trace, "--instance", "belt", "--chart", chart};
         CommandRun.of(command).expect(0);
 
-        assertThat(CommandRun.of(command).expect(0).out()).contains("belt.flash", "Day: belt.floor belt.lit").doesNotContain("fan.", "bin.");
-        assertThat(DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(chart.toFile()).getDocumentElement().getTextContent())
+        assertThat(CommandRun.of(command).expect(0).out())
+                .contains("belt.flash", "Day: belt.floor belt.lit")
+                .doesNotContain("fan.", "bin.");
+        assertThat(DocumentBuilderFactory.newInstance()
+                        .newDocumentBuilder()
+                        .parse(chart.toFile())
+                        .getDocumentElement()
+                        .getTextContent())
                 .contains("belt.riding", "95ms to 395ms, from step 10", "100ms")
                 .doesNotContain("fan.");
-        assertThat(CommandRun.of("replay", folder.resolve("line.tnces"), trace, "--instance", "belts").expect(2).err()).contains("no instance 'belts'");
-        CommandRun.of("replay", folder.resolve("line.tnces"), trace, "--chart", trace).expect(2);
+        assertThat(CommandRun.of("replay", folder.resolve("line.tnces"), trace, "--instance", "belts")
+                        .expect(2)
+                        .err())
+                .contains("no instance 'belts'");
+        CommandRun.of("replay", folder.resolve("line.tnces"), trace, "--chart", trace)
+                .expect(2);
     }
 
     private CommandRun check(String model, Object... options) throws IOException {

@@ -3,7 +3,6 @@ package org.reachline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
-import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,9 +133,14 @@ class SweepTest {
                     .containsExactly(Map.of("STROKE", 32), Map.of("STROKE", 33));
             assertThat(((Result.Judged) results.getFirst()).leftOut().requirements())
                     .contains("press.never_down");
-            assertThat(CommandRun.of("replay", "--cluster", cluster, "--job", jobs.get(1), "--finding", "press.cycle").expect(0).out())
+            assertThat(CommandRun.of("replay", "--cluster", cluster, "--job", jobs.get(1), "--finding", "press.cycle")
+                            .expect(0)
+                            .out())
                     .contains("time 350ms: press.rise", "The trace holds. Property press.cycle fails");
-            assertThat(CommandRun.of("replay", "--cluster", cluster, "--job", jobs.get(0)).expect(2).err()).contains("no counterexample");
+            assertThat(CommandRun.of("replay", "--cluster", cluster, "--job", jobs.get(0))
+                            .expect(2)
+                            .err())
+                    .contains("no counterexample");
 
             Path junit = folder.resolve("report.xml");
             String link = "Job (\\S+): https?://[^/]+/#/jobs/\\1";

@@ -1,18 +1,20 @@
 package org.reachline.check.export;
 
-import java.util.stream.Collectors;
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
+import java.util.stream.Collectors;
 import org.reachline.model.Diagram;
-import static java.util.Objects.requireNonNull;
 
 /** Writes a diagram in Graphviz's format. Events are red and solid, and conditions blue and dashed. */
 public final class DiagramDot {
     private DiagramDot() {}
 
     public static String of(Diagram diagram) {
-        StringBuilder dot = new StringBuilder("digraph diagram {\n  // Drawn by reachline diagram\n  rankdir=LR;\n  labelloc=t;\n")
+        StringBuilder dot = new StringBuilder(
+                        "digraph diagram {\n  // Drawn by reachline diagram\n  rankdir=LR;\n  labelloc=t;\n")
                 .append("  label=" + label(List.of(diagram.title())) + ";\n")
                 .append("  node [fontname=Helvetica];\n  edge [fontname=Helvetica, fontsize=10];\n");
         Map<String, Integer> numbers = new HashMap<>();
@@ -32,13 +34,21 @@ public final class DiagramDot {
                 case EVENT -> ", color=firebrick, fontcolor=firebrick, arrowhead=vee";
                 case CONDITION -> ", color=steelblue, fontcolor=steelblue, style=dashed, arrowhead=dot";
             };
-            dot.append("  %s -> %s [label=%s%s];\n".formatted(requireNonNull(numbers.get(arrow.from()), arrow.from()), requireNonNull(numbers.get(arrow.to()), arrow.to()), label(arrow.lines()), style));
+            dot.append("  %s -> %s [label=%s%s];\n"
+                    .formatted(
+                            requireNonNull(numbers.get(arrow.from()), arrow.from()),
+                            requireNonNull(numbers.get(arrow.to()), arrow.to()),
+                            label(arrow.lines()),
+                            style));
         }
         return dot.append("}\n").toString();
     }
 
     /** Graphviz limits the length of a quoted string, so each line is one. */
     private static String label(List<String> lines) {
-        return lines.stream().filter(line -> !line.isEmpty()).map(DotWriter::escape).collect(Collectors.joining("\\n\" + \"", "\"", "\""));
+        return lines.stream()
+                .filter(line -> !line.isEmpty())
+                .map(DotWriter::escape)
+                .collect(Collectors.joining("\\n\" + \"", "\"", "\""));
     }
 }

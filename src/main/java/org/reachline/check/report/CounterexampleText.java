@@ -2,12 +2,9 @@ package org.reachline.check.report;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.commons.text.WordUtils;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
@@ -75,7 +72,8 @@ final class CounterexampleText {
             model = playback.get().model();
         } catch (UntoldStepsException untold) {
             return withEndings(
-                    storedSteps(counterexample).lines(), MOST_REASONS,
+                    storedSteps(counterexample).lines(),
+                    MOST_REASONS,
                     alike,
                     one -> one.loop() == null
                             ? List.of(untold.note())
@@ -83,7 +81,12 @@ final class CounterexampleText {
         }
         TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
         LeadingSteps leading = LeadingSteps.of(playback.get(), counterexample).orElse(null);
-        int firstShown = leading == null ? 0 : leading.numbers().stream().skip(Math.max(0, leading.numbers().cardinality() - FIRST_STEPS - LAST_STEPS)).findFirst().orElseThrow();
+        int firstShown = leading == null
+                ? 0
+                : leading.numbers().stream()
+                        .skip(Math.max(0, leading.numbers().cardinality() - FIRST_STEPS - LAST_STEPS))
+                        .findFirst()
+                        .orElseThrow();
         Playback.End end = playback.get().play(counterexample, step -> {
             if (leading == null) {
                 addUnlessLeftOut(table, counterexample, step.number(), () -> addRows(table, model, step));
@@ -92,7 +95,10 @@ final class CounterexampleText {
             }
         });
         return withEndings(
-                leading == null ? table.lines() : withFold(table, leading, counterexample.trace().size()), leading == null ? MOST_REASONS : MOST_REASONS_AFTER_A_FOLD,
+                leading == null
+                        ? table.lines()
+                        : withFold(table, leading, counterexample.trace().size()),
+                leading == null ? MOST_REASONS : MOST_REASONS_AFTER_A_FOLD,
                 alike,
                 one -> end.fault() == null ? Endings.explain(model, one, end.state()) : List.of(end.fault()));
     }
@@ -101,13 +107,22 @@ final class CounterexampleText {
         int count = leading.numbers().cardinality();
         List<String> lines = new ArrayList<>(table.lines());
         lines.addFirst("Leading to it, %s of %s%s:"
-                .formatted(Wording.count(count, "step"), Wording.some(leading.stations()), count > FIRST_STEPS + LAST_STEPS ? " (the last " + (FIRST_STEPS + LAST_STEPS) + " are shown)" : ""));
-        lines.add("Folded: %s, of %s. --traces writes them all.".formatted(Wording.count(length - count, "step"), leading.foldedInWords()));
+                .formatted(
+                        Wording.count(count, "step"),
+                        Wording.some(leading.stations()),
+                        count > FIRST_STEPS + LAST_STEPS
+                                ? " (the last " + (FIRST_STEPS + LAST_STEPS) + " are shown)"
+                                : ""));
+        lines.add("Folded: %s, of %s. --traces writes them all."
+                .formatted(Wording.count(length - count, "step"), leading.foldedInWords()));
         return lines;
     }
 
     private static List<String> withEndings(
-            List<String> steps, int mostReasons, List<Counterexample> alike, Function<Counterexample, List<String>> ending) {
+            List<String> steps,
+            int mostReasons,
+            List<Counterexample> alike,
+            Function<Counterexample, List<String>> ending) {
         List<String> lines = new ArrayList<>(steps);
         List<String> reasons = reasons(ending.apply(alike.getFirst()), mostReasons);
         lines.add("In the last state:");

@@ -1,22 +1,23 @@
 package org.reachline.check.report;
 
-import java.util.stream.Stream;
-import org.reachline.model.Invariant;
-import java.util.Set;
-import org.reachline.model.Configuration;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.reachline.model.Model;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import org.reachline.check.Counterexample;
-import java.util.function.Supplier;
-import org.reachline.check.Finding;
-import java.util.Map;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Collection;
-import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.model.Configuration;
+import org.reachline.model.Invariant;
+import org.reachline.model.Model;
 
 /**
  * Counterexamples of which one trace tells enough.
@@ -33,7 +34,8 @@ record FindingGroup(List<Counterexample> samePath, List<Counterexample> later, L
     static List<FindingGroup> of(List<Counterexample> counterexamples, int most, Supplier<Playback> playback) {
         Collection<List<Counterexample>> paths = counterexamples.stream()
                 .sorted(Counterexample.shortestFirst())
-                .collect(Collectors.groupingBy(one -> one.traceLeftOut() == null ? one.trace() : one, LinkedHashMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(
+                        one -> one.traceLeftOut() == null ? one.trace() : one, LinkedHashMap::new, Collectors.toList()))
                 .values();
         List<FindingGroup> groups = new ArrayList<>();
         Map<String, FindingGroup> byRule = new HashMap<>();
@@ -41,13 +43,19 @@ record FindingGroup(List<Counterexample> samePath, List<Counterexample> later, L
         for (List<Counterexample> alike : paths) {
             Counterexample first = alike.getFirst();
             if (paths.size() > most && alike.stream().allMatch(one -> byRule.containsKey(ruleOf(one)))) {
-                alike.forEach(one -> requireNonNull(byRule.get(ruleOf(one))).elsewhere.add(one));
+                alike.forEach(
+                        one -> requireNonNull(byRule.get(ruleOf(one))).elsewhere.add(one));
                 continue;
             }
-            boolean plays = first.trace().size() <= playable && groups.stream().anyMatch(group -> group.samePath.stream().anyMatch(one -> one.invariant() != null));
+            boolean plays = first.trace().size() <= playable
+                    && groups.stream()
+                            .anyMatch(group -> group.samePath.stream().anyMatch(one -> one.invariant() != null));
             playable -= plays ? first.trace().size() : 0;
             Set<String> broken = plays ? invariantsBrokenBy(first, playback) : Set.of();
-            FindingGroup home = groups.stream().filter(group -> group.liesOn(first.trace(), broken)).findFirst().orElse(null);
+            FindingGroup home = groups.stream()
+                    .filter(group -> group.mayExplain(alike) && group.liesOn(first.trace(), broken))
+                    .findFirst()
+                    .orElse(null);
             if (home != null) {
                 home.later.addAll(alike);
             } else if (groups.size() < most) {
@@ -75,12 +83,26 @@ record FindingGroup(List<Counterexample> samePath, List<Counterexample> later, L
     List<String> others() {
         List<String> lines = new ArrayList<>();
         if (!later.isEmpty()) {
-            lines.add("These come after this fault in their own traces, so mend it first: " + Wording.some(later.stream().map(one -> Finding.of(one).rule()).distinct().toList()));
+            lines.add("These come after this fault in their own traces, so mend it first: "
+                    + Wording.some(later.stream()
+                            .map(one -> Finding.of(one).rule())
+                            .distinct()
+                            .toList()));
         }
         if (!elsewhere.isEmpty()) {
-            lines.add("These also fail in: " + Wording.some(elsewhere.stream().flatMap(one -> Stream.ofNullable(one.site())).distinct().toList()));
+            lines.add("These also fail in: "
+                    + Wording.some(elsewhere.stream()
+                            .flatMap(one -> Stream.ofNullable(one.site()))
+                            .distinct()
+                            .toList()));
         }
         return lines;
+    }
+
+    /** A property fails because of a deadlock or a broken invariant that lies ahead, and not the other way round. */
+    private boolean mayExplain(List<Counterexample> others) {
+        return !samePath.stream().allMatch(Counterexample::concernsClaim)
+                || others.stream().allMatch(Counterexample::concernsClaim);
     }
 
     /** Whether another trace begins with this one's, breaks one of its invariants, or has the step that loses its event. */
@@ -88,9 +110,13 @@ record FindingGroup(List<Counterexample> samePath, List<Counterexample> later, L
         List<Counterexample.Entry> own = first().trace();
         return !own.isEmpty()
                 && ((other.size() > own.size() && other.subList(0, own.size()).equals(own))
-                        || samePath.stream().anyMatch(one -> one.endsInLostEvent()
-                                ? other.stream().limit(Math.max(0, other.size() - 1)).anyMatch(entry -> entry.names().equals(own.getLast().names()))
-                                : one.invariant() != null && broken.contains(one.invariant())));
+                        || samePath.stream()
+                                .anyMatch(one -> one.endsInLostEvent()
+                                        ? other.stream()
+                                                .limit(Math.max(0, other.size() - 1))
+                                                .anyMatch(entry -> entry.names()
+                                                        .equals(own.getLast().names()))
+                                        : one.invariant() != null && broken.contains(one.invariant())));
     }
 
     /** Returns the names of the invariants that are false in a state before a trace's last. */
@@ -101,7 +127,8 @@ record FindingGroup(List<Counterexample> samePath, List<Counterexample> later, L
             var _ = playback.get().play(found, step -> {
                 Configuration net = model.configurations().get(step.after().configuration());
                 for (Invariant invariant : net.invariants()) {
-                    if (step.number() < found.trace().size() && !invariant.formula().holds(step.after().marking())) {
+                    if (step.number() < found.trace().size()
+                            && !invariant.formula().holds(step.after().marking())) {
                         broken.add(invariant.name());
                     }
                 }

@@ -1,7 +1,5 @@
 package org.reachline.check.report;
 
-import org.reachline.model.language.ParsedModel;
-
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.base.Suppliers;
@@ -38,6 +36,7 @@ import org.reachline.check.RevisionComparison;
 import org.reachline.check.Undecided;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Model;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.semantics.warning.Warning;
 
 /**

@@ -1,30 +1,30 @@
 package org.reachline.check.report;
-import com.google.common.collect.LinkedHashMultiset;
 
-import java.util.Collections;
 import com.google.common.base.Splitter;
-import java.util.stream.Collectors;
-import org.reachline.model.PlacesAndSteps;
-import org.reachline.model.Move;
-import java.util.LinkedHashSet;
-import java.util.Optional;
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
-import java.util.stream.Stream;
 import com.google.common.collect.Range;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.check.Counterexample;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
-import com.google.common.collect.Multiset;
-import java.util.List;
-import org.reachline.model.Model;
-import java.util.BitSet;
-import java.util.ArrayList;
-import org.reachline.model.Transition;
-import java.util.stream.IntStream;
-import org.reachline.check.Counterexample;
 import org.reachline.model.InstancePaths;
-import java.util.HashSet;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.PlacesAndSteps;
+import org.reachline.model.Transition;
 
 /**
  * The steps of a counterexample that lead to its finding. They are those of the stations that the finding names, as far as they
@@ -45,13 +45,15 @@ record LeadingSteps(Set<String> stations, BitSet numbers, Multiset<String> folde
         }
         Model model = playback.model();
         List<Configuration> nets = new ArrayList<>();
-        Playback.End end = playback.play(found, step -> nets.add(model.configurations().get(step.after().configuration())));
+        Playback.End end = playback.play(
+                found, step -> nets.add(model.configurations().get(step.after().configuration())));
         if (end.fault() != null) {
             return Optional.empty();
         }
         Set<String> named = namedBy(found, playback, end).collect(Collectors.toCollection(LinkedHashSet::new));
         int depth = depthOfStations(nets.getLast().instances());
-        Set<String> stations = named.stream().map(name -> stationOf(name, depth)).collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<String> stations =
+                named.stream().map(name -> stationOf(name, depth)).collect(Collectors.toCollection(LinkedHashSet::new));
         LeadingSteps steps = new LeadingSteps(stations, new BitSet(), LinkedHashMultiset.create());
         // Places and transitions of a module have different names, so one set holds both.
         Set<String> needed = new HashSet<>(named);
@@ -59,11 +61,20 @@ record LeadingSteps(Set<String> stations, BitSet numbers, Multiset<String> folde
             Configuration net = nets.get(number - 1);
             if (end.moves().get(number - 1) instanceof Move.Fire step) {
                 List<Transition> fired = Lists.transform(step.transitions(), net.transitions()::get);
-                boolean isCause = number == end.moves().size() || fired.stream().anyMatch(transition -> needed.contains(transition.name()) || namesOf(transition.touchedPlaces(), net).anyMatch(needed::contains));
+                boolean isCause = number == end.moves().size()
+                        || fired.stream()
+                                .anyMatch(transition -> needed.contains(transition.name())
+                                        || namesOf(transition.touchedPlaces(), net)
+                                                .anyMatch(needed::contains));
                 if (isCause) {
-                    fired.forEach(transition -> namesOf(IntStream.concat(transition.touchedPlaces(), transition.testedPlaces()), net).forEach(needed::add));
+                    fired.forEach(transition -> namesOf(
+                                    IntStream.concat(transition.touchedPlaces(), transition.testedPlaces()), net)
+                            .forEach(needed::add));
                 }
-                List<String> actors = fired.stream().map(transition -> stationOf(transition.name(), depth)).distinct().toList();
+                List<String> actors = fired.stream()
+                        .map(transition -> stationOf(transition.name(), depth))
+                        .distinct()
+                        .toList();
                 if (number < end.moves().size() && (!isCause || Collections.disjoint(stations, actors))) {
                     steps.folded.addAll(actors);
                     continue;
@@ -92,15 +103,26 @@ record LeadingSteps(Set<String> stations, BitSet numbers, Multiset<String> folde
                     .flatMap(event -> placesOf(Set.of(event.receiver()), net));
         }
         if (found.kind() == Counterexample.Kind.DEADLOCK || found.endsInStandstill()) {
-            return placesOf(Endings.suspectsAtDeadlock(model, end.state()).stream().filter(Suspect::cause).map(Suspect::module).collect(Collectors.toSet()), net);
+            return placesOf(
+                    Endings.suspectsAtDeadlock(model, end.state()).stream()
+                            .filter(Suspect::cause)
+                            .map(Suspect::module)
+                            .collect(Collectors.toSet()),
+                    net);
         }
         return Stream.concat(
-                net.invariants().stream().filter(invariant -> invariant.name().equals(found.invariant())).flatMap(invariant -> PlacesAndSteps.of(invariant, net)),
-                playback.parsed().properties().stream().filter(property -> found.concernsOwnProperty() && found.concerns(property)).flatMap(property -> PlacesAndSteps.of(property.claim(), model, last)));
+                net.invariants().stream()
+                        .filter(invariant -> invariant.name().equals(found.invariant()))
+                        .flatMap(invariant -> PlacesAndSteps.of(invariant, net)),
+                playback.parsed().properties().stream()
+                        .filter(property -> found.concernsOwnProperty() && found.concerns(property))
+                        .flatMap(property -> PlacesAndSteps.of(property.claim(), model, last)));
     }
 
     private static Stream<String> placesOf(Set<String> instances, Configuration net) {
-        return InstancePaths.in(net).filter(instance -> instances.contains(instance.path())).flatMap(instance -> namesOf(instance.places().stream().mapToInt(Integer::intValue), net));
+        return InstancePaths.in(net)
+                .filter(instance -> instances.contains(instance.path()))
+                .flatMap(instance -> namesOf(instance.places().stream().mapToInt(Integer::intValue), net));
     }
 
     private static Stream<String> namesOf(IntStream places, Configuration net) {

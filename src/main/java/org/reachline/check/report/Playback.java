@@ -1,7 +1,5 @@
 package org.reachline.check.report;
 
-import org.reachline.model.language.ParsedModel;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +15,7 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.semantics.interpreter.Interpreter;
 
 /** Fires counterexamples by their names with the plain interpreter. One thread uses it at a time. */

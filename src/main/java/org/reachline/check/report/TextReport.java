@@ -1,26 +1,22 @@
 package org.reachline.check.report;
 
-import org.reachline.model.language.ParsedModel;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.ConfigurationVerdict;
 import org.reachline.check.Finding;
 import org.reachline.check.JobWork;
-import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.check.RevisionComparison;
 import org.reachline.model.Model;
-import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.semantics.warning.Warning;
 
 /** One model's result for a person: the verdict, a table of configurations, counterexamples and warnings. */

@@ -1,7 +1,5 @@
 package org.reachline.cli.checking;
 
-import org.reachline.model.language.ParsedModel;
-
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
@@ -27,8 +25,8 @@ import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.web.ClusterClient;
-import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.ThreadPools;
 

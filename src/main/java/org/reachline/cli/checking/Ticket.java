@@ -1,12 +1,10 @@
 package org.reachline.cli.checking;
 
-import org.reachline.model.language.ParsedModel;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.reachline.check.Result;
-import org.reachline.model.Model;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Progress;
 
 /**

@@ -1,7 +1,5 @@
 package org.reachline.cli.output;
 
-import org.reachline.model.language.ParsedModel;
-
 import com.google.common.base.Suppliers;
 import com.google.common.net.UrlEscapers;
 import java.net.URI;
@@ -22,7 +20,7 @@ import org.reachline.check.report.UntoldStepsException;
 import org.reachline.check.report.Wording;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.model.Model;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.platform.memory.JobBudget;
 
 /**

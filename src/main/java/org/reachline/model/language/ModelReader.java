@@ -1,9 +1,5 @@
 package org.reachline.model.language;
 
-import org.reachline.model.InstancePaths;
-import java.util.Objects;
-import org.reachline.model.Diagram;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -12,11 +8,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClockUnit;
+import org.reachline.model.Diagram;
+import org.reachline.model.InstancePaths;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -161,7 +160,11 @@ public final class ModelReader {
         ModelBuilder builder = new ModelBuilder();
         expansion(files, main, sources.asked().constants()).declarations().forEach(builder::add);
         Model model = builder.build(main.name());
-        String name = module != null ? module : Objects.requireNonNullElse(configuration, model.configurations().get(model.initial()).name());
+        String name = module != null
+                ? module
+                : Objects.requireNonNullElse(
+                        configuration,
+                        model.configurations().get(model.initial()).name());
         return builder.diagram(module != null, InstancePaths.normalized(name), main.name());
     }
 

@@ -40,7 +40,8 @@ import org.reachline.platform.concurrent.Interruption;
 final class Selection {
     /** These tell that a property holds for a wrong reason, so they stay with whatever property is selected. */
     private static final Set<Allowance> ABOUT_PROPERTIES = EnumSet.of(
-            Allowance.VACUOUS_PROPERTY, Allowance.ANSWERS_ITSELF,
+            Allowance.VACUOUS_PROPERTY,
+            Allowance.ANSWERS_ITSELF,
             Allowance.ABSENT_PLACE,
             Allowance.FAIR_PATH_EXISTS,
             Allowance.TIME_LOCK_UNDECIDED);

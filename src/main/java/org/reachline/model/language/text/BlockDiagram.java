@@ -1,18 +1,18 @@
 package org.reachline.model.language.text;
 
-import org.reachline.model.language.syntax.Reference;
-import java.util.List;
-import java.util.ArrayList;
-import com.google.common.primitives.Longs;
-import org.reachline.model.ClockUnit;
-import org.reachline.model.language.syntax.Name;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.LinkedHashMultimap;
-import java.util.Map;
-import org.reachline.model.language.syntax.Member;
-import org.reachline.model.language.syntax.Operand;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClockUnit;
 import org.reachline.model.Diagram;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.Reference;
 
 /** Draws one module or configuration as its text has it: ports, places and transitions, or instances and connections. Use once. */
 final class BlockDiagram {
@@ -37,31 +37,45 @@ final class BlockDiagram {
 
     Diagram draw() {
         for (Member.Input input : block.inputs.values()) {
-            add(input.name(), Diagram.Shape.PORT, List.of(input.name().text() + (input.required() ? " (required)" : "")));
+            add(
+                    input.name(),
+                    Diagram.Shape.PORT,
+                    List.of(input.name().text() + (input.required() ? " (required)" : "")));
         }
         for (Member.Place place : block.places.values()) {
             nodes.add(Diagram.place(place.name().text(), place.name().text(), text.number(place.tokens())));
         }
         for (Member.Instance instance : block.instances.values()) {
-            add(instance.name(), Diagram.Shape.INSTANCE, List.of(instance.name().text(), text.of(instance).getValue().strip()));
+            add(
+                    instance.name(),
+                    Diagram.Shape.INSTANCE,
+                    List.of(instance.name().text(), text.of(instance).getValue().strip()));
         }
         block.transitions.values().forEach(this::addTransition);
         block.connections.values().forEach(this::addConnection);
         block.outputs.values().forEach(this::addOutput);
-        signals.asMap().forEach((link, lines) -> arcs.add(new Diagram.Arrow(link.from(), link.to(), link.flow(), List.copyOf(lines))));
+        signals.asMap()
+                .forEach((link, lines) ->
+                        arcs.add(new Diagram.Arrow(link.from(), link.to(), link.flow(), List.copyOf(lines))));
         return new Diagram(block.name.text(), nodes, arcs);
     }
 
     private void addTransition(Member.Transition transition) {
         String id = transition.name().text();
         String guard = text.condition(transition.guard());
-        add(transition.name(), Diagram.Shape.TRANSITION, List.of(
-                (transition.anytime() ? "anytime " : "") + id,
-                guard.isEmpty() ? "" : "when " + guard,
-                transition.needsAllTriggers() && transition.triggers().size() > 1 ? "on all events" : ""));
+        add(
+                transition.name(),
+                Diagram.Shape.TRANSITION,
+                List.of(
+                        (transition.anytime() ? "anytime " : "") + id,
+                        guard.isEmpty() ? "" : "when " + guard,
+                        transition.needsAllTriggers() && transition.triggers().size() > 1 ? "on all events" : ""));
         for (Member.Arc arc : transition.takes()) {
             String earliest = time(arc.earliest());
-            String interval = arc.latest() == null && text.number(arc.earliest()).equals("0") ? "" : "[%s, %s]".formatted(earliest, arc.latest() == null ? "inf" : time(arc.latest()));
+            String interval =
+                    arc.latest() == null && text.number(arc.earliest()).equals("0")
+                            ? ""
+                            : "[%s, %s]".formatted(earliest, arc.latest() == null ? "inf" : time(arc.latest()));
             arcs.add(Diagram.arc(arc.place().text(), id, text.number(arc.weight()), interval));
         }
         transition.puts().forEach(arc -> arcs.add(Diagram.arc(id, arc.place().text(), text.number(arc.weight()), "")));
@@ -71,8 +85,13 @@ final class BlockDiagram {
 
     private void addConnection(Member.Connection connection) {
         Reference target = connection.target();
-        Member.Input input = modules.get(block.instances.get(target.first()).module()).inputs.get(target.last());
-        addSignal(connection.source(), target.first().text(), input.signal(), "\u2192 " + target.last().text());
+        Member.Input input =
+                modules.get(block.instances.get(target.first()).module()).inputs.get(target.last());
+        addSignal(
+                connection.source(),
+                target.first().text(),
+                input.signal(),
+                "\u2192 " + target.last().text());
     }
 
     /** Outputs have a namespace of their own. */
@@ -80,16 +99,21 @@ final class BlockDiagram {
         String id = "output " + output.name().text();
         List<Reference> sources = switch (output) {
             case Member.EventOutput event -> event.sources();
-            case Member.ConditionOutput condition -> condition.value().tests().map(Member.Test::subject).toList();
+            case Member.ConditionOutput condition ->
+                condition.value().tests().map(Member.Test::subject).toList();
         };
-        String definition = output instanceof Member.ConditionOutput condition ? "= " + text.condition(condition.value()) : "";
+        String definition =
+                output instanceof Member.ConditionOutput condition ? "= " + text.condition(condition.value()) : "";
         nodes.add(new Diagram.Node(id, Diagram.Shape.PORT, List.of(output.name().text(), definition)));
         sources.forEach(source -> addSignal(source, id, output.signal(), ""));
     }
 
     private void addSignal(Reference source, String target, Member.Signal signal, String input) {
         signals.put(
-                new Link(source.first().text(), target, signal == Member.Signal.EVENT ? Diagram.Flow.EVENT : Diagram.Flow.CONDITION),
+                new Link(
+                        source.first().text(),
+                        target,
+                        signal == Member.Signal.EVENT ? Diagram.Flow.EVENT : Diagram.Flow.CONDITION),
                 ((source.isLocal() ? "" : source.last().text()) + " " + input).strip());
     }
 

@@ -1,9 +1,5 @@
 package org.reachline.model.language.text;
 
-import org.reachline.model.language.diagnostic.Excerpts;
-import org.reachline.model.language.diagnostic.Spelling;
-import org.reachline.model.Diagram;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Interners;
@@ -21,14 +17,17 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Configuration;
+import org.reachline.model.Diagram;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
+import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -111,11 +110,22 @@ public final class ModelBuilder {
     public Diagram diagram(boolean ofModule, String name, String mainFile) {
         Namespace<MemberBlock> blocks = ofModule ? modules : resolvedConfigurations;
         // A module that loops or constants have shaped in several ways has a name for each, such as Drive(jams=1).
-        List<String> matches = blocks.names().contains(name) ? List.of(name) : blocks.names().stream().filter(other -> other.startsWith(name + "(") || other.startsWith(name + "[")).toList();
+        List<String> matches = blocks.names().contains(name)
+                ? List.of(name)
+                : blocks.names().stream()
+                        .filter(other -> other.startsWith(name + "(") || other.startsWith(name + "["))
+                        .toList();
         if (matches.size() != 1) {
-            throw new ModelException(mainFile, matches.isEmpty()
-                    ? "the model has no %s '%s'%s".formatted(ofModule ? "module" : "configuration", Excerpts.of(name, Limit.NAME_LENGTH.maximum()), Spelling.suggestion(name, blocks.names()))
-                    : "'%s' has %s forms; name one, such as '%s' or '%s'".formatted(name, matches.size(), matches.getFirst(), matches.getLast()));
+            throw new ModelException(
+                    mainFile,
+                    matches.isEmpty()
+                            ? "the model has no %s '%s'%s"
+                                    .formatted(
+                                            ofModule ? "module" : "configuration",
+                                            Excerpts.of(name, Limit.NAME_LENGTH.maximum()),
+                                            Spelling.suggestion(name, blocks.names()))
+                            : "'%s' has %s forms; name one, such as '%s' or '%s'"
+                                    .formatted(name, matches.size(), matches.getFirst(), matches.getLast()));
         }
         return new BlockDiagram(blocks.find(matches.getFirst()).orElseThrow(), modules, unit).draw();
     }

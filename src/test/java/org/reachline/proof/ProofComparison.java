@@ -36,6 +36,26 @@ final class ProofComparison {
 
     final Multiset<String> proved = TreeMultiset.create();
 
+    enum Outcome {
+        PROVED,
+        OPEN,
+        FALSE
+    }
+
+    /** Compares all questions of a model, and tells what has become of the first property with a name. */
+    Outcome outcomeOf(String property, String text) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        if (LadderRuns.proofOf(compare(parsed, text), property).isPresent()) {
+            return Outcome.PROVED;
+        }
+        Claim claim = parsed.properties().stream()
+                .filter(one -> one.name().equals(property))
+                .findFirst()
+                .orElseThrow()
+                .claim();
+        return PlainVerdicts.of(Task.of(parsed.model()).withClaims(List.of(claim))).getFirst().holds() ? Outcome.OPEN : Outcome.FALSE;
+    }
+
     void compare(String text, String title) {
         compare(ModelReader.parse(Models.sources(text)), title + "\n" + text);
     }
@@ -48,7 +68,7 @@ final class ProofComparison {
                         .toList());
     }
 
-    void compare(ParsedModel parsed, String title) {
+    Board compare(ParsedModel parsed, String title) {
         Board board = climb(parsed);
         List<Claim> claims = parsed.properties().stream().map(Property::claim).toList();
         List<Verdict> verdicts = PlainVerdicts.of(Task.of(parsed.model()).withClaims(claims));
@@ -79,6 +99,7 @@ final class ProofComparison {
                     .as("%s, %s", tight.get(index), title)
                     .isEmpty();
         }
+        return board;
     }
 
     private static void compareBounds(Ruling.Passed pass, Verdict verdict, String title) {

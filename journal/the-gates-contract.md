@@ -33,7 +33,7 @@ The old model is asked only about facts that the revision has, and nothing is as
   That is the price of the contract, on each revision that changes such a net. The medium line, whose ovens cannot jam, has no such warning and needs no search. The full one was not measured.
 - Comparing the one cycle that each result names was rejected: a second cycle need not be the one that is named.
 
-**What still passes, by the contract.** A wait that an urgent switch to the same mode could already end, and now ends more often. A second retry in a property that already needed `fair`.
+**What still passes, by the contract.** A wait that the same urgent switch could already end, and now ends more often, as long as some wait gets its response. A second retry in a property that already needed `fair`.
 
 ## Bounds
 
@@ -83,3 +83,36 @@ An old model in milliseconds, which meets `--time-limit 15`: the first revision 
 | `ReleasedPassesTest` | Also has the rules of 0.6.0 | Its passes are shown as undecided |
 | `RetimingTest`: two known false alarms | They pass | |
 | `MorningTest`: a shorter mode, locally and on a cluster | A cut wait, which is then accepted | The shorter mode passes, and this again needs a further check on the cluster |
+
+## A second reading
+
+Another model, which wrote none of the above, tried to break the gate on real processes and judged the changed tests.
+
+**It found two wrong passes**, both about waits. Each is mended, with tests in `CutWaitsTest`.
+
+| Revision that exited 0 | Why | Now |
+|---|---|---|
+| A press loses its air and never finishes. A watchdog's urgent switch to `Off`, even a new one, then ends `start leads to finish within 7` in time. | Switches were told apart by their target alone, and the emergency stop to `Off` could always end that wait. Most lines have such a stop. | A switch is known by its target and its `when`. Its name would not do, since a guard can gain an `or`. The price: any edit of such a guard needs `--accept`. |
+| The end of a shift ended some waits, and now ends all. Or an `unless` does. | The contract had no word for it. | It is a new vacuity: the property holds, and its response never comes. `LostResponses` asks one more question, only of properties with an urgent way out or an excuse. |
+
+An `unless` beside a response that is a state is one formula with it, so the second rule cannot see that case.
+
+| Changed expectation | Judgement |
+|---|---|
+| The replaced jam test | Right. Both revisions have the same edges, which the test asserts, so no rule on behaviour can tell them apart. It also asserts that the jam is new without urgency, and new once the work is required. |
+| Faults that a shorter shift forestalls, and edits far from a fault | Right. The fault is not reachable, and each requirement holds as written. |
+| A wait that a switch could already end, and now always ends | **Wrong**, and unsure again. The promise was to stop "a wait that a switch newly ends" and "a new vacuity". |
+| A wait carried to an old switch that ends it | Right only if that same switch could end it before, which is now the rule |
+| A second retry in a property that already needed `fair` | Right. It does not newly need the line, and a new line is still a change to accept. |
+| Those that became unsure, and the two false alarms | Right |
+
+**Without counts.** Revisions of the factory in milliseconds, with `--verdicts-only`, on seeds that nobody had used:
+
+| Night | Clean and no looser: unsure | Looser: unsure | Findings: exit 1 |
+|---|---|---|---|
+| Small | 0 of 17 | 2 of 2 | 1 of 1 |
+| Small, with `fair` and `rare` | 0 of 12 | 2 of 2 | None |
+| Full | 0 of 4 | 1 of 1 | 1 of 1 |
+
+**On two nodes**, nine uses of `--accept` accepted only what the manual says: not another instance, another module's namesake, an invariant beside a bound, another configuration or a finding.
+An undecided old model took 14 s and then 6 s. With it remembered, a revision that dropped its properties and one with a deadlock were both unsure.

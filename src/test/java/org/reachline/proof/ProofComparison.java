@@ -3,27 +3,33 @@ package org.reachline.proof;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.proof.LadderRuns.climb;
 
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
+import org.reachline.model.Formula;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.State;
+import org.reachline.model.StateFormula;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
+import org.reachline.proof.cover.Logic;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Models;
@@ -31,6 +37,8 @@ import org.reachline.testing.WholeGraph;
 
 /** Holds every pass and bound of the ladder against the plain definitions. No walk comes first, so each claim that is false climbs every rung. */
 final class ProofComparison {
+    private static final int RARE_MARKINGS = 4;
+
     /** The kinds of the questions that hold, and of those that were proved. */
     final Multiset<String> holding = TreeMultiset.create();
 
@@ -53,7 +61,11 @@ final class ProofComparison {
                 .findFirst()
                 .orElseThrow()
                 .claim();
-        return PlainVerdicts.of(Task.of(parsed.model()).withClaims(List.of(claim))).getFirst().holds() ? Outcome.OPEN : Outcome.FALSE;
+        return PlainVerdicts.of(Task.of(parsed.model()).withClaims(List.of(claim)))
+                        .getFirst()
+                        .holds()
+                ? Outcome.OPEN
+                : Outcome.FALSE;
     }
 
     void compare(String text, String title) {
@@ -93,6 +105,7 @@ final class ProofComparison {
             }
         }
         List<Claim> tight = justTooTight(claims, verdicts);
+        tight.addAll(truth.denialsOfRareMarkings());
         Board second = climb(withClaims(parsed.model(), tight));
         for (int index = 0; index < tight.size(); index++) {
             assertThat(second.ruling(new Question.PropertyHolds(index)))
@@ -147,6 +160,30 @@ final class ProofComparison {
             standstills = graph.unplannedStandstills();
             timeLocks = graph.timeLocks();
             instantCycles = graph.zeroTimeCycles();
+        }
+
+        /** Returns false claims, which each deny a marking that few states have. A cover that is a little too small would pass them. */
+        List<Claim> denialsOfRareMarkings() {
+            Multiset<Claim> denials = LinkedHashMultiset.create();
+            graph.states().forEach(state -> denials.add(denialOf(state)));
+            return denials.elementSet().stream()
+                    .sorted(Comparator.comparingInt(denials::count))
+                    .limit(RARE_MARKINGS)
+                    .toList();
+        }
+
+        private Claim denialOf(State state) {
+            int[] marking = state.marking();
+            Formula marked = Logic.join(
+                    true,
+                    IntStream.range(0, marking.length)
+                            .filter(place -> marking[place] > 0)
+                            .mapToObj(Logic::marked)
+                            .toList());
+            return new Claim.Holds(StateFormula.allGlobally(new StateFormula.Marking(
+                    IntStream.range(0, model.configurations().size())
+                            .mapToObj(mode -> mode == state.configuration() ? Logic.not(marked) : Logic.TRUE)
+                            .toList())));
         }
 
         boolean holds(Question question) {

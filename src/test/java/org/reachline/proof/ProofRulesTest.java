@@ -193,11 +193,7 @@ class ProofRulesTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {
-                "x|t.busy leads to t.done within 3",
-                "not w|t.busy leads to t.done within 3",
-                "x|AF t.done"
-            })
+            strings = {"x|t.busy leads to t.done within 3", "not w|t.busy leads to t.done within 3", "x|AF t.done"})
     void aRestartedStationMayMoveAtOnceForWhatAKeptOneHasBecome(String guardAndClaim) {
         String[] parts = guardAndClaim.split("\\|", -1);
         assertTellsApart(TIMER + """

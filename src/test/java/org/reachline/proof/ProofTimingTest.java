@@ -35,7 +35,12 @@ class ProofTimingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'s.c.a keep clock, s', 5", "'s.c.a keep clock, s restarting changed clocks', 5", "'s.c.a keep clock, s restarting changed clocks', 9", "s.c.after_b keep clock, 2"})
+    @CsvSource({
+        "'s.c.a keep clock, s', 5",
+        "'s.c.a keep clock, s restarting changed clocks', 5",
+        "'s.c.a keep clock, s restarting changed clocks', 9",
+        "s.c.after_b keep clock, 2"
+    })
     void aSwitchRestartsAllClocksOfAStationOrSomeOrTheStationItself(String switching, int other) {
         assertProvesJustTheTrueOnes(
                 "transition ta : a[4 + d, 4 + d] -> after_a  transition tb : b[%d, inf] -> after_b".formatted(other),
@@ -55,6 +60,8 @@ class ProofTimingTest {
             })
     void timePassesUntilAllWindowsOfATransitionAreDueOrOneIsMissed(String arcs) {
         // A window that differs keeps the two modes apart.
-        assertProvesJustTheTrueOnes("transition never : after_b[1 + d, inf] -> b  transition t : " + arcs, "s.l.lit keep clock, s restarting changed clocks");
+        assertProvesJustTheTrueOnes(
+                "transition never : after_b[1 + d, inf] -> b  transition t : " + arcs,
+                "s.l.lit keep clock, s restarting changed clocks");
     }
 }

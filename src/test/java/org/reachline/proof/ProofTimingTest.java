@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * each pair of a place and a moment. The ladder must prove just the true ones, though each false one also meets the station's interface.
  */
 class ProofTimingTest {
-    private static final String LINE = """
+    private static String line(String transitions, String switching) {
+        return """
             module Cell(d) { input condition may  place a = 1, b = 1, after_a, after_b  %s }
             module Lamp { place lit = 1 }
             module Box(d) { input condition may  instance c : Cell(d)  instance l : Lamp  connect may -> c.may }
@@ -24,11 +25,12 @@ class ProofTimingTest {
             configuration B extends A { instance s : Box(1) }
             switch change : A -> B when clock.n == 3 and %s
             initial A
-            """;
+            """.formatted(transitions, switching);
+    }
 
     private static void assertProvesJustTheTrueOnes(String transitions, String switching) {
         ProofComparison ladder = new ProofComparison();
-        ladder.compare(LINE.formatted(transitions, switching), transitions);
+        ladder.compare(line(transitions, switching), transitions);
         assertThat(ladder.proved.count("InvariantHolds"))
                 .isEqualTo(ladder.holding.count("InvariantHolds"))
                 .isPositive();

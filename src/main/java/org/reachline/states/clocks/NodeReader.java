@@ -8,15 +8,14 @@ import java.util.function.IntUnaryOperator;
 import org.reachline.platform.store.NumberReader;
 
 /** Reads the sets that one {@link NodeWriter} wrote, in their order. They are not interned. */
-public final class NodeReader implements SetReader {
+public final class NodeReader extends SetReader {
     private final DiagramSets sets;
     private final NodeStore store;
     private final EntryStack stack;
-    private final IntArrayList known = new IntArrayList();
-    private int internedCount;
+    
 
     NodeReader(DiagramSets sets, NodeStore store, EntryStack stack) {
-        this.sets = sets;
+        super(sets); this.sets = sets;
         this.store = store;
         this.stack = stack;
     }
@@ -31,24 +30,8 @@ public final class NodeReader implements SetReader {
         return remember(sets.label(read(in), label));
     }
 
-    @Override
-    public void internKnown() {
-        for (; internedCount < known.size(); internedCount++) {
-            known.set(internedCount, sets.intern(known.getInt(internedCount)));
-        }
-    }
 
-    @Override
-    public void forget() {
-        known.clear();
-        internedCount = 0;
-    }
 
-    /** After {@link #internKnown}, it goes on after a collection in which it was a root. */
-    @Override
-    public void update(IntUnaryOperator keep) {
-        known.replaceAll(keep);
-    }
 
     int read(NumberReader in) {
         return read(in.readLong(), in);
@@ -59,7 +42,7 @@ public final class NodeReader implements SetReader {
         return switch ((int) first & (1 << NodeWriter.KIND_BITS) - 1) {
             case NodeWriter.TERMINAL -> number;
             case NodeWriter.INTERVAL -> Sets.leaf(number, number + in.readInt());
-            case NodeWriter.EARLIER -> known.getInt(known.size() - 1 - number);
+            case NodeWriter.EARLIER -> recall(number);
             default -> readNode(number, in);
         };
     }
@@ -75,8 +58,4 @@ public final class NodeReader implements SetReader {
         return remember(store.make(stack, base));
     }
 
-    private int remember(int set) {
-        known.add(set);
-        return set;
-    }
 }

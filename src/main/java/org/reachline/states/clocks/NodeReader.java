@@ -2,9 +2,7 @@ package org.reachline.states.clocks;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntSupplier;
-import java.util.function.IntUnaryOperator;
 import org.reachline.platform.store.NumberReader;
 
 /** Reads the sets that one {@link NodeWriter} wrote, in their order. They are not interned. */
@@ -12,10 +10,10 @@ public final class NodeReader extends SetReader {
     private final DiagramSets sets;
     private final NodeStore store;
     private final EntryStack stack;
-    
 
     NodeReader(DiagramSets sets, NodeStore store, EntryStack stack) {
-        super(sets); this.sets = sets;
+        super(sets);
+        this.sets = sets;
         this.store = store;
         this.stack = stack;
     }
@@ -29,9 +27,6 @@ public final class NodeReader extends SetReader {
         int label = readLabel.getAsInt();
         return remember(sets.label(read(in), label));
     }
-
-
-
 
     int read(NumberReader in) {
         return read(in.readLong(), in);
@@ -57,5 +52,4 @@ public final class NodeReader extends SetReader {
         }
         return remember(store.make(stack, base));
     }
-
 }

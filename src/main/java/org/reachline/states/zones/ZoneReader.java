@@ -2,9 +2,7 @@ package org.reachline.states.zones;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntSupplier;
-import java.util.function.IntUnaryOperator;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.states.clocks.SetReader;
 
@@ -12,10 +10,10 @@ import org.reachline.states.clocks.SetReader;
 final class ZoneReader extends SetReader {
     private final ZoneStore store;
     private final Zone workspace = new Zone();
-    
 
     ZoneReader(ZoneStore store) {
-        super(store); this.store = store;
+        super(store);
+        this.store = store;
     }
 
     @Override
@@ -28,7 +26,4 @@ final class ZoneReader extends SetReader {
         store.addWork((long) set.count * set.rows);
         return remember(store.make(set));
     }
-
-
-
 }

@@ -1,15 +1,15 @@
 package org.reachline.states.symbolic;
-import com.google.common.collect.Iterables;
-import java.util.ArrayList;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -59,24 +59,27 @@ class ZoneProbeTest {
         assertThat(larger).isPositive();
     }
 
-    @Test void aGraphOfHullsKeepsOneZoneWhereAnExactSearchNeedsSeveral() {
- Nets nets = new Nets(Task.of(Models.parse("""
+    @Test
+    void aGraphOfHullsKeepsOneZoneWhereAnExactSearchNeedsSeveral() {
+        Nets nets = new Nets(Task.of(Models.parse("""
      module Lamp(lo, hi) { place lit = 1  transition blink : lit[lo, hi] -> lit }
      configuration Line { instance a : Lamp(700, 900)  instance b : Lamp(1100, 1500) }""")));
- List<Long> weights = new ArrayList<>();
- List<Long> sizes = new ArrayList<>();
- for (ClockSetKind kind : List.of(ClockSetKind.ZONES, ClockSetKind.HULLS)) {
-  SetGraph graph = new SetGraph(new MarkingCodec(nets, MarkingCodec.WIDEST), kind, memory);
-  int states = Iterables.getOnlyElement(search(graph, graph.sets()::addNew, 2).values());
-  weights.add(graph.sets().store().weight(states));
-  sizes.add(graph.sets().store().size(states));
- }
+        List<Long> weights = new ArrayList<>();
+        List<Long> sizes = new ArrayList<>();
+        for (ClockSetKind kind : List.of(ClockSetKind.ZONES, ClockSetKind.HULLS)) {
+            SetGraph graph = new SetGraph(new MarkingCodec(nets, MarkingCodec.WIDEST), kind, memory);
+            int states = Iterables.getOnlyElement(
+                    search(graph, graph.sets()::addNew, 2).values());
+            weights.add(graph.sets().store().weight(states));
+            sizes.add(graph.sets().store().size(states));
+        }
 
- assertThat(weights).containsExactly(2L, 1L);
- assertThat(sizes).containsExactly(901L + 1500, 901L * 1501);
-}
+        assertThat(weights).containsExactly(2L, 1L);
+        assertThat(sizes).containsExactly(901L + 1500, 901L * 1501);
+    }
 
-@Test void aClockHasItsRangeInASetAndWhenAMoveFires() {
+    @Test
+    void aClockHasItsRangeInASetAndWhenAMoveFires() {
         Model model = Models.parse("""
       module Cell { place first = 1, second, third, watch = 1
         transition begin : first[1000, 1500] -> second

@@ -1,0 +1,101 @@
+# Zones for timers in milliseconds
+
+## The problem
+
+A diagram has an entry for each value that a clock takes beside another running clock, so its cost grows with the unit. In 0.6.0 a robot, an oven and a saw in
+milliseconds were counted in 28 s, and both `leads to` were undecided after 498 s. Rounding to tenths passes real races. A C++ prototype, written by a model,
+showed that unions of zones count such lines at a cost that does not depend on the unit. This entry is about making those a part of the one search.
+
+Unless a figure says "quiet", it is processor time on a machine with twice as many busy threads as cores, from a single run. Those vary by a third.
+
+## Where the interface is
+
+`ClockSets` is the store, and `SetKind` is what time and moves do to one set. Memos, owners, rounds, checkpoints, the disk and all backward passes lie above both, and
+did not change. On two lines in tenths the cut cost 2% or less: 10.3 and 13.8 s before, 10.5 and 14.0 s after (means of two runs).
+
+- **A set weighs its zones.** The search compares counts to check checkpoints and moves of shards. Counting states is dear for zones, but their number is cheap and survives being written.
+  States and edges are counted once, at the end. So the progress and `--max-states` see zones.
+- **Clocks that are 0 have no row,** as in the diagrams' layouts. During a wait they equal the wait, so one row serves for both, and for counting edges, and for stepping back.
+- **Cells are longs.** Ints would halve the memory, but timers reach 2^31 and stays 2^32.
+- **A stored zone is an array of its own,** and a set lists those. A set that gains a zone then shares the others with its earlier version.
+- **The time of a timed set is a row that runs like a clock.** It holds the negative for longest stays. For shortest stays it holds what is left, and the two cannot be mixed.
+
+## Adding a zone
+
+| Change | Gain |
+|---|---|
+| A tree over unions of more than 40 zones, whose versions share nodes | The scan for neighbours fell from 61% to 24% of a PLC line's time. |
+| Listing a tree's zones only on demand | That was 9% of the same line. |
+| Comparing with the transpose in one loop without branches | The search of a press line fell from about 33 s to 25 s. |
+
+I had guessed that leaving a comparison early would win. It was wrong by a factor of three, since the compiler vectorises the plain loop and the exit is mispredicted.
+
+| Nanoseconds for one test, with 4, 6 and 8 rows | |
+|---|---|
+| Early exit | 33, 50, 82 |
+| One loop over longs (chosen) | 15, 17, 25 |
+| The same over ints | 13, 16, 23 |
+| Vector API, longs; ints | 11, 17, 20; 11, 13, 14 |
+
+That test is now about 12% of a search, so the Vector API could gain at most 5%. It is an incubator module, which prints a warning at each start. We left it out.
+The roofline of an addition is therefore not arithmetic. It takes about 4 microseconds, spread over a dozen loops, none of which has more than an eighth.
+
+These gained nothing beyond the noise, on a press line with 6.5 million additions:
+
+| Tried | Search, against 25 s (or 18 s for the last three) |
+|---|---|
+| Merging the moments before the moves | 26 s |
+| Inclusion without branches | 26 s |
+| Only pairs in images | 25 s |
+| Only pairs, or only inclusion, in images and pending sets | Over 1.2 times as long, with 1.45 times the expansions |
+| Finding neighbours before inclusion | 18 s |
+| Two corners before the test of cover | 18 s |
+| Giving that test 10 cuts in place of 30 | 18 s |
+
+Merging images and pending sets halves the expansions beside the prototype, which adds straight to the visited set: 565,000 against 1,151,000. It costs about what it saves.
+Under the same load the prototype took 23 s for search and count, and we take 31 s.
+
+## Two mistakes
+
+- A fresh zone has grown over known states. The search for a path took each fresh state to have a predecessor among the latest arrivals, and failed on one line in 26. It now expands what arrived.
+- Fitting a hull to a finer layout can cut it in two. Taking the hull of those first made an offer look known that was not. A test against the exact search found it.
+
+## Choosing
+
+The choice reads only the nets. Of about 60 lines in tenths, all but a furnace have a median timer of at most 140 and a median window of at most 19. The furnace costs the same either way.
+Lines in milliseconds have a median timer of 200 or more, even with tolerances of 0.2%. The smallest line of modes stayed below that, so a median window of 50 counts too.
+
+An exact loop cuts zones by its period. With a scan of 10, zones and diagrams took 7 and 7 s, 18 and 16 s, and over 33 and 9 s. With a scan of 100 they were equal. So a period under 25 stays on diagrams.
+Products of two zones, which the prototype showed to be far faster there, are not built.
+
+At first, an automatic check of a line that takes 8 s was not counted in 60 s. The race between methods compared composition's states with the search's zones, and gave composition the lead.
+Beside zones, composition now shows no states, and gets its usual small share.
+
+## Properties
+
+- Asking for "one more wait above 0" takes one unit off a running timer in each round. `EndlessSwitching` asks for a stay whose length doubles. A job of 6,000,000 units fell from 44 s to 5 s, of which 4 are the start.
+  Under `fair`, `Cycles` still goes by its counters.
+- Bisecting a time asked each marking for the states that last so long, again and again. That was 29% of the medium factory line, and now has a memo.
+- The budget of a proof on modules was four times the count of states, which is always the maximum in milliseconds. It now takes a zone for 200 states. It still wastes a fifth of a line of modes.
+
+## Figures
+
+Quiet machine with 32 virtual cores, wall seconds with start-up, `--method zones --no-reuse`, single runs. The runs on one thread were made 13 at a time. The targets were 1.5 times the prototype's time on another machine, plus 3 s.
+
+| Model in milliseconds | One thread | Target | 16 threads |
+|---|---|---|---|
+| Two stations, with properties | 3.6 | 5 | |
+| Factory, small; medium, with properties | 9.8; 67 | 10; 120 | |
+| Modes, tiny; small, with properties | 6.2; 19 | 4; 90 | |
+| Transfer line; safety cells, with properties | 12; 26 | 19; 64 | |
+| Press line with properties | Over 100 | 270 | |
+| Transfer line, count alone | 8.5 | 6 | |
+| Press line, count alone; in a unit 100 times finer | 31.9; 32.4 | 22 | 4.4 |
+| PLC line, count alone | Over 100 | 61 | 24 |
+| Transfer line of four stations, 4.9e18 states | | 230 | 20, for 286 of processor time |
+| Modes, medium, 1.1e7 markings | | 670 | 64 on 30 threads, for 1,150 |
+
+## How it was checked
+
+The seeded tests hold zones to the interpreter, forwards and backwards, on several owners, on disk and under simulated faults. The oracle agreed on 1,000 random models, and on 440 with timers up to 2^31.
+The factory's small line gave the same counts on four nodes, one of which was killed. TChecker was not timed again, and no run used separate machines.

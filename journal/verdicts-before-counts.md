@@ -39,6 +39,7 @@ Where counts are wanted, the first design started the deciders after 2 s as a sp
 | Speculative after 2 s | 18.8, 19.5, 17.2 |
 
 Now they start after 5 s, and get only cores that no run can use. They become needed once the job's running tasks have had 60 s of processor time, at a quarter of the time limit, or when the count meets a limit.
+That design is tested in the simulation, and has not been timed on a real night.
 
 
 A faulty revision gets 60 s for its other verdicts. Its count is speculative, so that a night's faulty revisions do not take the cores of those that have no verdict yet.
@@ -48,7 +49,7 @@ A faulty revision gets 60 s for its other verdicts. Its count is speculative, so
 The result is then always `decided`, even if nothing was decided. Making that depend on what the deciders had reached would have made the status depend on timing. The groups of modes that were counted keep their counts and verdicts (`FailedCount`).
 An unbounded model, a defect and a full heap on the driver's node still give `failed`: the first two are no limits, and the last is retried elsewhere.
 
-Three tests expected `failed` at a limit. `ClusterJobTest` and `MorningTest.aTimeLimitEndsACheck` now expect the same error in a decided result. `ExtremeJobsTest` holds a decided result against the complete one.
+Tests in four classes expected `failed` at a limit. `ClusterJobTest`, `NodeTest` and `MorningTest.aTimeLimitEndsACheck` now expect the same error in a decided result. `ExtremeJobsTest` holds a decided result against the complete one.
 `MorningTest.aTimeLimitKeepsWhatTheSearchHasMet` keeps its assertions and adds `--keep-graph`, since a walk would otherwise find the violation that the search is to keep.
 
 ## Measured

@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -50,7 +51,9 @@ final class AfterCount implements AutoCloseable {
 
     private Coroutine running = new Coroutine();
     private Stage stage = Stage.CLAIMS;
-    private List<Verdict> verdicts = List.of();
+    /** One for each claim, from the start. */
+    private List<Verdict> verdicts;
+
     private @Nullable List<Witness> timeLocks;
     private @Nullable ClaimAtHand atHand;
     private long backwardFromNanos;
@@ -87,6 +90,7 @@ final class AfterCount implements AutoCloseable {
         this.interim = interim;
         this.then = then;
         task = session.space().task();
+        verdicts = Collections.nCopies(task.claims().size(), Verdict.UNDECIDED);
         sets = new OwnedSets(
                 task,
                 ledger.shares(task.model()).stream()

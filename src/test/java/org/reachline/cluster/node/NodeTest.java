@@ -180,12 +180,12 @@ class NodeTest {
     }
 
     @Test
-    void aTaskWithNoVerdictFailsItsJobWithTheCause() {
+    void aCountThatMeetsItsLimitEndsItsJobWithTheCause() {
         CheckOptions twoStates = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 2, false, 5_000);
         assertThat(result(submit(Models.sources(Models.PUSHER), twoStates)))
                 .isInstanceOfSatisfying(
-                        Result.Unanswered.class,
-                        failed -> assertThat(failed.error()).contains("states"));
+                        Result.Decided.class,
+                        decided -> assertThat(decided.error()).contains("states"));
     }
 
     @Test
@@ -203,7 +203,8 @@ class NodeTest {
                 0, jobs -> jobs.submit(new Submission("query", "quinn", "m", model.withQuery("EF x.b"), twoStates)));
 
         assertThat(queries.get()).containsExactly(query);
-        assertThat(List.of(check, query)).allMatch(job -> result(job).status() == Status.FAILED);
+        assertThat(result(check).status()).isEqualTo(Status.DECIDED);
+        assertThat(result(query).status()).isEqualTo(Status.FAILED);
         assertThat(queries.get()).containsExactly(query);
     }
 

@@ -45,4 +45,22 @@ class ManyClaimsTest {
                 .allMatch(Verdict::holds);
         assertThat(questions).hasValueBetween(2 * CLAIMS, 5 * CLAIMS / 2);
     }
+
+    @Test
+    void theAnswerSoFarListsEachClaimEvenIfAnotherRunHasSettledThemAll() {
+        ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER + "property p : EF cyl.moving"));
+        Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+        SearchSimulation world = new SearchSimulation(3, task, 1, 1);
+
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        exploration.shareClaims(new ClaimSharing() {
+            @Override
+            public boolean isSettled(int claim) {
+                return true;
+            }
+        });
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofDays(1));
+
+        assertThat(exploration.interim().orElseThrow().verdicts()).hasSameSizeAs(task.claims());
+    }
 }

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -67,11 +68,11 @@ final class ArrivalGuess implements WalkListener {
     }
 
     /** Returns the values for each input of each composite station, in any mode. It always gives the same for one model. */
-    static Map<Port, Set<BitSet>> of(StationLine line, List<Boundary> boundaries) {
+    static Map<Port, Set<BitSet>> of(StationLine line, List<Boundary> boundaries, Supplier<WalkNets> nets) {
         ArrivalGuess guess = new ArrivalGuess(line, boundaries);
         if (!guess.seen.isEmpty()) {
             long transitions = guess.receivers.stream().mapToLong(List::size).sum();
-            new WalkTour(new WalkNets(line.model()), 0, guess)
+            new WalkTour(nets.get(), 0, guess)
                     .run(Math.clamp(MOVES_PER_TRANSITION * transitions, LEAST_MOVES, MOST_MOVES));
         }
         return guess.seen;

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.function.Function;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,16 +87,21 @@ final class CoverRuns {
     }
 
     private <A> Optional<Solved<A>> search(CoverNet net, CoverQuery<A> query, long mostWork) {
+        return explore(net, mostWork, search -> Optional.of(new Solved<>(query.answer(search), false)));
+    }
+
+    /** Does some work with a new search, and keeps nothing. Returns nothing if the budget or the memory is too small. */
+    <T> Optional<T> explore(CoverNet net, long mostWork, Function<CoverSearch, Optional<T>> work) {
         try (MemoryAccount memory = resources.memory().newAccount()) {
             CoverSearch search = new CoverSearch(net, memory, mostWork);
-            A answer = query.answer(search);
+            Optional<T> found = work.apply(search);
             LOG.debug(
                     "{}: {} markings, {} moves, {} bytes",
-                    query.getClass().getSimpleName(),
+                    found.isPresent() ? "found" : "nothing",
                     search.markings(),
                     search.work(),
                     memory.heldBytes());
-            return Optional.of(new Solved<>(answer, false));
+            return found;
         } catch (NoVerdictException tooLarge) {
             return Optional.empty();
         }

@@ -1,5 +1,8 @@
 package org.reachline.proof;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import org.reachline.walk.WalkNets;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -23,7 +26,7 @@ import org.reachline.proof.line.StationLine;
 
 /**
  * Passes what can be proved without exploring the whole model: on single stations, on their neighbours' interfaces, and on the whole line
- * with each large station replaced by its interface. It never fails a question. It makes a pass for each {@link Effort}, while a required
+ * with each large station replaced by its interface. Where a proof fails, it seeks a real run that shows why. It makes a pass for each {@link Effort}, while a required
  * question is open.
  */
 public final class Ladder implements Decider {
@@ -50,10 +53,12 @@ public final class Ladder implements Decider {
             StationLine line = new StationLine(board.questions().model());
             List<Boundary> boundaries = Boundaries.of(line);
             CoverRuns runs = new CoverRuns(resources);
+            Supplier<WalkNets> nets = Suppliers.memoize(() -> new WalkNets(line.model()));
+            Refuter refuter = new Refuter(board, runs, nets);
             clusters = joinedModes(line).stream()
-                    .map(modes -> new ModeCluster(board, line, boundaries, modes, runs))
+                    .map(modes -> new ModeCluster(board, line, boundaries, modes, runs, refuter))
                     .toList();
-            Map<Cover.Port, Set<BitSet>> guess = ArrivalGuess.of(line, boundaries);
+            Map<Cover.Port, Set<BitSet>> guess = ArrivalGuess.of(line, boundaries, nets);
             assumptions = clusters.stream()
                     .map(cluster -> new AssumptionProofs(cluster, guess))
                     .toList();

@@ -36,12 +36,13 @@ final class ModeCluster {
     final List<Boundary> boundaries;
     final List<Integer> modes;
     final Rungs rungs;
+    final CoverRuns runs;
+    final Refuter refuter;
 
     /** All are proved. */
     volatile Lemmas lemmas = Lemmas.NONE;
 
     private final Board board;
-    private final CoverRuns runs;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
@@ -51,12 +52,13 @@ final class ModeCluster {
     /** A kind of query whose search has passed its budget on a rung. */
     private record Excess(Class<?> kind, Rung rung) {}
 
-    ModeCluster(Board board, StationLine line, List<Boundary> boundaries, List<Integer> modes, CoverRuns runs) {
+    ModeCluster(Board board, StationLine line, List<Boundary> boundaries, List<Integer> modes, CoverRuns runs, Refuter refuter) {
         this.board = board;
         this.line = line;
         this.boundaries = boundaries;
         this.modes = modes;
         this.runs = runs;
+        this.refuter = refuter;
         rungs = new Rungs(line, modes);
     }
 
@@ -71,9 +73,13 @@ final class ModeCluster {
                 first.line,
                 first.boundaries,
                 all.stream().flatMap(some -> some.modes.stream()).sorted().toList(),
-                first.runs);
+                first.runs, first.refuter);
         union.lemmas = all.stream().map(some -> some.lemmas).reduce(Lemmas.NONE, Lemmas::and);
         return union;
+    }
+
+    boolean isWholeLine(Rung rung) {
+        return rung.stations().equals(rungs.stations);
     }
 
     /** Whether a kind of query is worth trying on a rung, after what others have cost. */
@@ -112,7 +118,7 @@ final class ModeCluster {
             faces.keySet().forEach(exact::clear);
         }
         CoverBuilder builder = new CoverBuilder(line, boundaries, modes, exact, faces, granted);
-        if (rung.stations().equals(rungs.stations) || rung.mostWork() > Effort.SLICES.sliceWork) {
+        if (isWholeLine(rung) || rung.mostWork() > Effort.SLICES.sliceWork) {
             builder.allowLargeCounters();
         }
         return builder;

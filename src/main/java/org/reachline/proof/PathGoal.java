@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.model.Move;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import org.reachline.model.StateFormula;
  */
 final class PathGoal {
     final Kind kind;
-    /** Means something only for a {@link Kind#FORMULA}. */
+    /** Means something only if it {@link #hasFormula}. */
     final StateFormula formula;
 
     final ClaimScope scope;
@@ -32,7 +33,10 @@ final class PathGoal {
     private final BitSet winningEntries = new BitSet();
 
     enum Kind {
-        FORMULA,
+        /** The p of {@code AG p}. */
+        ALWAYS,
+        /** Any other formula. It must hold where the line begins, or a local one where its mode is entered. */
+        AT_FIRST,
         /** Some path fires a transition that falls due. */
         MOVES_AGAIN,
         /** Some step or switch leaves the state. */
@@ -54,6 +58,10 @@ final class PathGoal {
         this.scope = scope;
         this.needs = needs;
         this.onlyDeclared = onlyDeclared;
+    }
+
+    boolean hasFormula() {
+        return kind == Kind.ALWAYS || kind == Kind.AT_FIRST;
     }
 
     boolean takesSwitches() {
@@ -100,6 +108,19 @@ final class PathGoal {
                 board.pass(question, new Ruling.Passed(words));
             }
         });
+    }
+
+    /** Returns the open questions that fail if the formula is false in any reachable state of a mode. */
+    List<Question> refutedBy(int mode) {
+        return needs.keySet().stream()
+                .filter(question -> kind == Kind.ALWAYS && board.isOpen(question))
+                .filter(question -> needs.getOrDefault(question, List.of()).contains(mode))
+                .toList();
+    }
+
+    /** Takes moves to a state of a mode in which the formula is false. */
+    void fail(int mode, List<Move> moves) {
+        refutedBy(mode).forEach(question -> board.fail(question, new Ruling.Failed(Refuter.WORDS, moves)));
     }
 
     synchronized BitSet winningEntries() {

@@ -1,5 +1,10 @@
 package org.reachline.proof;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.IntFunction;
+import org.reachline.proof.cover.CoverRun;
+import org.reachline.proof.cover.RunSearch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -33,6 +38,8 @@ final class PathProofs {
     private final Reads faults;
 
     private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
+    /** The goals for which a real run has been sought that shows them to fail. */
+    private final Set<PathGoal> sought = new HashSet<>();
 
     PathProofs(ModeCluster cluster, Map<PathGoal, BitSet> goals, TimeProofs time, Effort effort) {
         this.cluster = cluster;
@@ -44,7 +51,7 @@ final class PathProofs {
 
     void prove() {
         List<PathGoal> formulas = goals.keySet().stream()
-                .filter(goal -> goal.kind == PathGoal.Kind.FORMULA)
+                .filter(PathGoal::hasFormula)
                 .toList();
         List<PathGoal> builtIn =
                 goals.keySet().stream().filter(goal -> !formulas.contains(goal)).toList();
@@ -97,11 +104,7 @@ final class PathProofs {
         if (open.stream().noneMatch(PathGoal::isRequired) || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }
-        CoverBuilder builder = cluster.newCover(rung, Reads.allOf(List.of(reads, faults)));
-        builder.timeDivergesIn(time::timeDiverges);
-        if (open.stream().anyMatch(PathGoal::takesSwitches)) {
-            builder.have(CoverBuilder.Switches.WITH_EXITS);
-        }
+        CoverBuilder builder = newCover(rung, reads, open.stream().anyMatch(PathGoal::takesSwitches));
         List<PathQuery.Asked> asked = new ArrayList<>();
         for (PathGoal goal : open) {
             PathTranslator translator = new PathTranslator(
@@ -109,7 +112,7 @@ final class PathProofs {
             StateFormula reachability = goal.reachability();
             asked.add(new PathQuery.Asked(translator.whole(), goal.takesSwitches()));
             asked.add(new PathQuery.Asked(
-                    reachability == null ? new PathFormula.Unknown() : translator.translate(reachability, true), true));
+                    reachability == null ? new PathFormula.Unknown() : translator.translate(reachability), true));
         }
         Cover cover = builder.build();
         cluster.ask(cover, new PathQuery(asked, rung.mostZones()), rung).ifPresent(proofs -> {
@@ -120,8 +123,41 @@ final class PathProofs {
                                 modesOf(proofs.everywhere().get(2 * index), cover),
                                 modesOf(proofs.atEntry().get(2 * index), cover),
                                 rung.words());
+                if (cluster.isWholeLine(rung)) {
+                    refute(rung, reads, open.get(index), modesOf(proofs.suspect().get(2 * index), cover));
+                }
             }
         });
+    }
+
+    /** Seeks a real run into each of some modes, to a state in which the cover shows that a formula is false. */
+    private void refute(Rung rung, Reads reads, PathGoal goal, BitSet suspects) {
+        if (suspects.stream().allMatch(mode -> goal.refutedBy(mode).isEmpty()) || !sought.add(goal)) {
+            return;
+        }
+        CoverBuilder builder = newCover(rung, reads, goal.takesSwitches());
+        PathQuery.Asked asked = new PathQuery.Asked(
+                new PathTranslator(cluster, builder, goal, new BitSet(), time, _ -> List.of()).whole(),
+                goal.takesSwitches());
+        Cover cover = builder.build();
+        var _ = cluster.runs.explore(cover.net(), rung.mostWork(), search -> {
+            IntFunction<Optional<CoverRun>> runs = RunSearch.falsifying(search, asked, builder.phasePlaces());
+            suspects.stream()
+                    .filter(mode -> !goal.refutedBy(mode).isEmpty())
+                    .forEach(mode -> runs.apply(cover.modeOf(mode))
+                            .flatMap(run -> cluster.refuter.follow(cluster, run, builder, cover, mode))
+                            .ifPresent(moves -> goal.fail(mode, moves)));
+            return Optional.empty();
+        });
+    }
+
+    private CoverBuilder newCover(Rung rung, Reads reads, boolean withExits) {
+        CoverBuilder builder = cluster.newCover(rung, Reads.allOf(List.of(reads, faults)));
+        builder.timeDivergesIn(time::timeDiverges);
+        if (withExits) {
+            builder.have(CoverBuilder.Switches.WITH_EXITS);
+        }
+        return builder;
     }
 
     private BitSet modesOf(BitSet coverModes, Cover cover) {

@@ -44,25 +44,31 @@ final class PathTranslator {
 
     PathFormula whole() {
         return switch (goal.kind) {
-            case FORMULA -> translate(goal.formula, true);
+            case ALWAYS, AT_FIRST -> translate(goal.formula);
             case MOVES_AGAIN -> new PathFormula.CanReach(PathFormula.TRUE, new PathFormula.FallsDue(), List.of(), NONE);
             case HAS_EDGE, HAS_STEP -> new PathFormula.HasEdge();
         };
     }
 
-    /** @param positive whether the whole formula gains from this part holding, and not from its failing */
-    PathFormula translate(StateFormula formula, boolean positive) {
+    /** Equal parts are translated once, so that the search judges them once. */
+    PathFormula translate(StateFormula formula) {
+        PathFormula translated = known.get(formula);
+        if (translated == null) {
+            translated = translateAnew(formula);
+            known.put(formula, translated);
+        }
+        return translated;
+    }
+
+    private PathFormula translateAnew(StateFormula formula) {
         return switch (formula) {
-            case StateFormula.Marking marking -> known.computeIfAbsent(formula, _ -> factOf(marking.formulas()));
-            case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand, !positive));
+            case StateFormula.Marking marking -> factOf(marking.formulas());
+            case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand));
             case StateFormula.And(List<StateFormula> operands) ->
-                new PathFormula.All(operands.stream()
-                        .map(operand -> translate(operand, positive))
-                        .toList());
-            case StateFormula.ExistsUntil until -> canReach(until, positive);
-            case StateFormula.AllUntil(StateFormula through, StateFormula end) when positive -> mustReach(through, end);
-            case StateFormula.Deadlock _
-            when !positive && goal.takesSwitches() -> new PathFormula.Negation(new PathFormula.HasEdge());
+                new PathFormula.All(operands.stream().map(this::translate).toList());
+            case StateFormula.ExistsUntil until -> canReach(until);
+            case StateFormula.AllUntil(StateFormula through, StateFormula end) -> mustReach(through, end);
+            case StateFormula.Deadlock _ when goal.takesSwitches() -> new PathFormula.Negation(new PathFormula.HasEdge());
             default -> new PathFormula.Unknown();
         };
     }
@@ -75,33 +81,21 @@ final class PathTranslator {
                 builder.fact(mode -> conditions.getOrDefault(mode, LineCondition.constant(true)), true));
     }
 
-    private PathFormula canReach(StateFormula.ExistsUntil until, boolean positive) {
-        PathFormula translated = positive ? known.get(until) : null;
-        if (translated != null) {
-            return translated;
-        }
+    private PathFormula canReach(StateFormula.ExistsUntil until) {
         int exits = until.equals(goal.reachability()) ? builder.mark(this::wins) : NONE;
-        if (until.goal() instanceof Fires steps && until.through().equals(StateFormula.truth())) {
-            OptionalInt own = builder.signal(steps);
-            if (own.isEmpty() && !positive) {
-                return new PathFormula.Unknown();
-            }
-            List<Integer> signals = own.isPresent()
-                    ? List.of(own.getAsInt())
-                    : substitutes.apply(steps).stream()
-                            .flatMapToInt(other -> builder.signal(other).stream())
-                            .boxed()
-                            .toList();
-            translated = new PathFormula.CanReach(
-                    PathFormula.TRUE, new PathFormula.Negation(PathFormula.TRUE), signals, exits);
-        } else {
-            translated = new PathFormula.CanReach(
-                    translate(until.through(), positive), translate(until.goal(), positive), List.of(), exits);
+        if (!(until.goal() instanceof Fires steps && until.through().equals(StateFormula.truth()))) {
+            return new PathFormula.CanReach(translate(until.through()), translate(until.goal()), List.of(), exits);
         }
-        if (positive) {
-            known.put(until, translated);
+        PathFormula nowhere = new PathFormula.Negation(PathFormula.TRUE);
+        OptionalInt own = builder.signal(steps);
+        if (own.isPresent()) {
+            return new PathFormula.CanReach(PathFormula.TRUE, nowhere, List.of(own.getAsInt()), exits);
         }
-        return translated;
+        List<Integer> others = substitutes.apply(steps).stream()
+                .flatMapToInt(other -> builder.signal(other).stream())
+                .boxed()
+                .toList();
+        return new PathFormula.FollowsFrom(new PathFormula.CanReach(PathFormula.TRUE, nowhere, others, exits));
     }
 
     private boolean wins(LineSwitch change) {
@@ -114,13 +108,13 @@ final class PathTranslator {
             return new PathFormula.Unknown();
         }
         PathFormula comes =
-                new PathFormula.MustReach(translate(end, true), FairLines.signalsIn(builder, goal.scope.fairness()));
+                new PathFormula.MustReach(translate(end), FairLines.signalsIn(builder, goal.scope.fairness()));
         if (through.equals(StateFormula.truth())) {
             return comes;
         }
         StateFormula notYet = StateFormula.not(end);
         StateFormula neither = new StateFormula.And(List.of(StateFormula.not(through), notYet));
         return new PathFormula.All(
-                List.of(comes, translate(new StateFormula.Not(new StateFormula.ExistsUntil(notYet, neither)), true)));
+                List.of(comes, translate(new StateFormula.Not(new StateFormula.ExistsUntil(notYet, neither)))));
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -42,6 +43,8 @@ final class SafetyProofs {
     private final Map<LineSwitch, SafetyDuty> closings = new HashMap<>();
     /** For the stations whose arcs do not show that they are bounded. */
     private final List<SafetyDuty> bounds = new ArrayList<>();
+    /** Those for which a real run has been sought that breaks them. */
+    private final Set<SafetyDuty> sought = ConcurrentHashMap.newKeySet();
     /** With the words for how. */
     private final Map<SafetyDuty, String> proved = new ConcurrentHashMap<>();
 
@@ -115,12 +118,20 @@ final class SafetyProofs {
                         && (effort == Effort.SLICES || board.questions().isRequired(question)));
     }
 
+    private boolean isOpen(SafetyDuty duty) {
+        return !proved.containsKey(duty)
+                && (duty.subject() instanceof SafetyDuty.Bounded || isWanted(duty, Effort.SLICES));
+    }
+
     private void climb(ModeCluster cluster, List<Rung> rungs, List<SafetyDuty> duties) {
         for (Rung rung : rungs) {
             List<SafetyDuty> left =
-                    duties.stream().filter(duty -> !proved.containsKey(duty)).toList();
+                    duties.stream().filter(this::isOpen).toList();
             if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
                 attempt(cluster, rung, left);
+            }
+            if (cluster.isWholeLine(rung) && cluster.mayFit(SafetyQuery.class, rung)) {
+                left.forEach(duty -> seekBreaking(cluster, rung, duty));
             }
         }
     }
@@ -155,6 +166,17 @@ final class SafetyProofs {
             if (duty.subject() instanceof SafetyDuty.Always always) {
                 cluster.lemmas = cluster.lemmas.withInvariant(duty.mode(), always.condition());
             }
+        }
+    }
+
+    /** Seeks a real run once for each duty that is still wanted. It may also show a mode to be entered, or a trigger to come. */
+    private void seekBreaking(ModeCluster cluster, Rung rung, SafetyDuty duty) {
+        if (!proved.containsKey(duty) && isWanted(duty, Effort.LINE) && sought.add(duty)) {
+            cluster.refuter.seek(cluster, rung, duty.subject().reads(), builder -> {
+                SafetyQuery.Check check = checkOf(duty.subject(), builder);
+                return cover -> new SafetyQuery(
+                        List.of(check.in(cover.modeOf(duty.mode()))), new BitSet(), false, rung.mostZones());
+            });
         }
     }
 

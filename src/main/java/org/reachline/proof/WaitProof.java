@@ -1,5 +1,8 @@
 package org.reachline.proof;
 
+import java.util.HashSet;
+import java.util.function.Function;
+import com.google.common.base.Functions;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.HashMap;
@@ -45,6 +48,8 @@ final class WaitProof {
     private final Map<Integer, Ruling.Passed> ending = new HashMap<>();
 
     private final Map<Integer, Long> shortest = new HashMap<>();
+    /** The sets of properties and the bounds for which a real run has been sought. */
+    private final Set<List<?>> sought = new HashSet<>();
 
     /** A wait of the whole graph may pass through all modes, so its cluster has them all. */
     WaitProof(Board board, ModeCluster cluster, WaitFamily family) {
@@ -67,8 +72,8 @@ final class WaitProof {
         }
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
         for (Rung rung : rungs) {
-            boundLongest(rung);
-            boundShortest(rung);
+            bound(rung, false);
+            bound(rung, true);
         }
         rungs.forEach(this::proveEnding);
     }
@@ -83,35 +88,40 @@ final class WaitProof {
                 .toList();
     }
 
-    private void boundLongest(Rung rung) {
-        for (List<Integer> left = open(this::lacksEnd); !left.isEmpty(); left = open(this::lacksEnd)) {
-            long limit = left.stream()
-                    .mapToLong(index -> claimOf(index).limit())
-                    .max()
-                    .orElseThrow();
-            Long time = timeOn(rung, left, false, limit);
-            if (time == null) {
-                return;
-            }
-            left.stream()
-                    .filter(index -> time <= claimOf(index).limit())
-                    .forEach(index -> ending.put(index, new Ruling.Passed(rung.words(), time, null)));
-            post();
+    /** Each round settles some of the properties, by a proof or by a real run that breaks it. */
+    private void bound(Rung rung, boolean lower) {
+        IntPredicate lacks = lower ? this::lacksShortest : this::lacksEnd;
+        List<Integer> left = open(lacks);
+        for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, rung); ) {
+            before = left.size();
+            List<Integer> judged = left;
+            Function<CoverBuilder, WaitQuery> query = builder ->
+                    new WaitQuery(sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones());
+            CoverBuilder builder = cluster.newCover(rung, reads);
+            WaitQuery posed = query.apply(builder);
+            cluster.ask(builder.build(), posed, rung).ifPresent(bound -> {
+                if (bound.proved()) {
+                    judged.forEach(index -> note(index, bound.time(), lower, rung));
+                    post();
+                } else if (cluster.isWholeLine(rung) && sought.add(List.of(judged, lower))) {
+                    cluster.refuter.seek(cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
+                }
+            });
+            left = open(lacks);
         }
     }
 
-    private void boundShortest(Rung rung) {
-        for (List<Integer> left = open(this::lacksShortest); !left.isEmpty(); left = open(this::lacksShortest)) {
-            long least = left.stream()
-                    .mapToLong(index -> claimOf(index).least())
-                    .min()
-                    .orElseThrow();
-            Long time = timeOn(rung, left, true, least);
-            if (time == null) {
-                return;
-            }
-            left.stream().filter(index -> time >= claimOf(index).least()).forEach(index -> shortest.put(index, time));
-            post();
+    private long loosestLimit(List<Integer> judged, boolean lower) {
+        return lower
+                ? judged.stream().mapToLong(index -> claimOf(index).least()).min().orElseThrow()
+                : judged.stream().mapToLong(index -> claimOf(index).limit()).max().orElseThrow();
+    }
+
+    private void note(int property, long time, boolean lower, Rung rung) {
+        if (lower && time >= claimOf(property).least()) {
+            shortest.put(property, time);
+        } else if (!lower && time <= claimOf(property).limit()) {
+            ending.put(property, new Ruling.Passed(rung.words(), time, null));
         }
     }
 
@@ -121,18 +131,6 @@ final class WaitProof {
 
     private boolean lacksShortest(int property) {
         return claimOf(property).least() != Claim.LeadsTo.NO_LEAST && !shortest.containsKey(property);
-    }
-
-    private @Nullable Long timeOn(Rung rung, List<Integer> judged, boolean lower, long limit) {
-        if (!cluster.mayFit(WaitQuery.class, rung)) {
-            return null;
-        }
-        CoverBuilder builder = cluster.newCover(rung, reads);
-        WaitQuery query = new WaitQuery(sidesIn(builder, judged), lower, limit, rung.mostZones());
-        return cluster.ask(builder.build(), query, rung)
-                .filter(WaitQuery.TimeBound::proved)
-                .map(WaitQuery.TimeBound::time)
-                .orElse(null);
     }
 
     private void proveEnding(Rung rung) {

@@ -104,6 +104,11 @@ final class GuidedWalks {
                 run.path().first(length - back), back + span, random.nextBoolean() ? run.settled() : run.habits());
     }
 
+    /** Makes one walk from the end of a path, with new habits. */
+    void goOnFrom(WalkPath start, int moves) {
+        walkOn(start, moves, WalkHabits.draw(habitCount, random));
+    }
+
     private long walkOn(WalkPath start, int moves, WalkHabits model) {
         WalkHabits habits = model.varied(random);
         findings.beginWalk(habits);

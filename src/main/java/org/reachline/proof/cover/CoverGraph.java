@@ -82,6 +82,12 @@ final class CoverGraph {
         return fields.mode(packed, marking * fields.words);
     }
 
+    CoverRun.Visit visit(int marking) {
+        int[] tokens = new int[net.placeCount()];
+        fields.unpack(packed, marking * fields.words, tokens);
+        return new CoverRun.Visit(mode(marking), tokens);
+    }
+
     boolean isImpossible(int marking) {
         return deadlines[marking] == null;
     }

@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import java.util.List;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.CoverTransition.Start;
@@ -8,6 +9,7 @@ import org.reachline.proof.cover.CoverTransition.Start;
  * A step or a switch of one mode, which many markings share.
  *
  * @param id its index among all moves of the search
+ * @param transitions those of the mode that it fires
  * @param windows a place, its clock's lowest and its highest value, for each bound under which it is a move
  * @param restarts the places whose clocks it sets to 0
  * @param keptBits the bits of a packed marking that it keeps
@@ -25,6 +27,7 @@ import org.reachline.proof.cover.CoverTransition.Start;
  */
 record CoverMove(
         int id,
+        List<Integer> transitions,
         int[] windows,
         BitSet restarts,
         long[] keptBits,

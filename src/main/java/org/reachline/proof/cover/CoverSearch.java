@@ -15,7 +15,6 @@ import org.reachline.platform.memory.MemoryAccount;
  * and takes the oldest marking first. It throws {@link NoVerdictException} once its budget or the memory is spent.
  */
 public final class CoverSearch {
-    private static final int MOST_ROWS = 128;
     /** A comparison of two zones costs about this part of a move. */
     private static final int COMPARISONS_PER_MOVE = 4;
 
@@ -29,8 +28,11 @@ public final class CoverSearch {
     private final MemoryAccount memory;
     private final long mostWork;
 
-    /** By tag, the zones of each marking. */
     private final List<ZoneLists> zones = new ArrayList<>();
+    /** By tag, the zones of each marking. */
+    private final List<ZoneLists> byTag = new ArrayList<>();
+    /** A copy of the zones that are being expanded, since an edge may lead back to their marking. */
+    private int[] fresh = {};
     /** A tag and a marking for each list that has fresh zones. */
     private final IntArrayFIFOQueue pending = new IntArrayFIFOQueue();
 
@@ -84,147 +86,56 @@ public final class CoverSearch {
     }
 
     ZoneLists zonesOf(int tag) {
-        while (zones.size() <= tag) {
-            zones.add(new ZoneLists(memory));
+        while (byTag.size() <= tag) {
+            byTag.add(newZoneLists());
         }
-        return zones.get(tag);
+        return byTag.get(tag);
+    }
+
+    /** Returns lists whose work counts as the search's. */
+    ZoneLists newZoneLists() {
+        zones.add(new ZoneLists(memory));
+        return zones.getLast();
+    }
+
+    /** Counts one move from a zone with so many bounds. */
+    void countMove(int size) {
+        work += 1 + size / BOUNDS_PER_MOVE;
     }
 
     /** Searches until nothing is new, or the observer has seen enough. */
     void run(CoverGraph graph, RunObserver observer) {
-        Expansion expansion = new Expansion(graph, observer);
-        net.entries().stream().forEach(mode -> expansion.enter(graph.declared(mode)));
+        ZoneStepper stepper = new ZoneStepper(graph, observer, (tag, marking, zone, rows) -> {
+            MarkingClocks deadlines = graph.deadlines(marking);
+            OpenZones.extrapolate(zone, rows, deadlines.stops);
+            observer.reached(tag, marking, zone, rows);
+            if (zonesOf(tag).add(marking, zone, rows, observer.mostZones(tag), deadlines)) {
+                pending.enqueue(tag);
+                pending.enqueue(marking);
+            }
+        });
+        net.entries().stream().forEach(stepper::enter);
         for (long turn = 1; !pending.isEmpty() && !observer.hasSeenEnough(); turn++) {
-            expansion.expand(pending.dequeueInt(), pending.dequeueInt());
+            expand(graph, stepper, pending.dequeueInt(), pending.dequeueInt());
             if (turn % EXPANSIONS_PER_POLL == 0) {
                 spend(0);
             }
         }
     }
 
-    /** Takes zones along edges. As a consumer, it takes the moments of the present target. */
-    private final class Expansion implements Consumer<int[]> {
-        private final CoverGraph graph;
-        private final RunObserver observer;
-
-        /** By place, its row in the source's zones, or 0. */
-        private final int[] rowOf = new int[net.placeCount()];
-
-        private final int[] sourceRows = new int[MOST_ROWS];
-        private int[] fresh = {};
-        private int[] moments = {};
-        private int[] image = {};
-
-        private int target;
-        private int targetTag;
-        private int targetRows;
-
-        Expansion(CoverGraph graph, RunObserver observer) {
-            this.graph = graph;
-            this.observer = observer;
-        }
-
-        void enter(int marking) {
-            if (!graph.isImpossible(marking)) {
-                aimAt(marking, observer.tagAt(marking));
-                Arrays.fill(image, 0);
-                graph.deadlines(target).wait(image, targetRows, this);
-            }
-        }
-
-        private int rowsOf(int marking, int tag) {
-            return graph.deadlines(marking).places.length + (observer.hasClock(tag) ? 2 : 1);
-        }
-
-        private void aimAt(int marking, int tag) {
-            target = marking;
-            targetTag = tag;
-            targetRows = rowsOf(marking, tag);
-            if (targetRows > MOST_ROWS) {
-                throw tooLarge();
-            }
-            if (image.length < targetRows * targetRows) {
-                image = new int[targetRows * targetRows];
-            }
-        }
-
-        void expand(int tag, int source) {
-            int rows = rowsOf(source, tag);
-            int size = rows * rows;
-            ZoneLists lists = zonesOf(tag);
-            int first = lists.takeFresh(source);
-            int length = (lists.count(source) - first) * size;
-            fresh = fresh.length < length ? new int[2 * length] : fresh;
-            moments = moments.length < size ? new int[size] : moments;
-            System.arraycopy(lists.zones(source), ZoneLists.FIRST_ZONE + first * size, fresh, 0, length);
-            int[] places = graph.deadlines(source).places;
-            for (int index = 0; index < places.length; index++) {
-                rowOf[places[index]] = index + 1;
-            }
-            for (int edge = graph.firstEdge(source); edge < graph.firstEdge(source + 1); edge++) {
-                CoverMove move = graph.move(edge);
-                for (int at = 0; at < length && !move.isExit(); at += size) {
-                    work += 1 + size / BOUNDS_PER_MOVE;
-                    if (restrict(at, rows, move.windows())) {
-                        take(tag, source, edge, move, rows);
-                    }
-                }
-            }
-            for (int place : places) {
-                rowOf[place] = 0;
-            }
-        }
-
-        /** Sets the moments to the part of a fresh zone that lies in some windows, and returns whether there is any. */
-        private boolean restrict(int at, int rows, int[] windows) {
-            for (int index = 0; index < windows.length; index += 3) {
-                if (fresh[at + rowOf[windows[index]] * rows] < windows[index + 1]) {
-                    return false;
-                }
-            }
-            System.arraycopy(fresh, at, moments, 0, rows * rows);
-            for (int index = 0; index < windows.length; index += 3) {
-                int row = rowOf[windows[index]];
-                if (!OpenZones.constrain(moments, rows, 0, row, -windows[index + 1])
-                        || !OpenZones.constrain(moments, rows, row, 0, windows[index + 2])) {
-                    return false;
-                }
-            }
-            return true;
-        }
-
-        private void take(int tag, int source, int edge, CoverMove move, int rows) {
-            if (graph.isBreach(edge)) {
-                observer.breached(source, edge);
-                return;
-            }
-            int next = graph.follow(source, edge);
-            if (graph.isImpossible(next)) {
-                return;
-            }
-            int after = observer.tagAfter(tag, source, move, next);
-            observer.moved(tag, source, move, next, after, moments, rows);
-            aimAt(next, after & ~RunObserver.RESTART);
-            MarkingClocks deadlines = graph.deadlines(next);
-            int[] places = deadlines.places;
-            for (int index = 0; index < places.length; index++) {
-                sourceRows[index + 1] = move.restarts().get(places[index]) ? 0 : rowOf[places[index]];
-            }
-            if (observer.hasClock(targetTag)) {
-                sourceRows[targetRows - 1] = after == targetTag && observer.hasClock(tag) ? rows - 1 : 0;
-            }
-            OpenZones.project(moments, rows, sourceRows, image, targetRows);
-            deadlines.wait(image, targetRows, this);
-        }
-
-        @Override
-        public void accept(int[] zone) {
-            MarkingClocks deadlines = graph.deadlines(target);
-            OpenZones.extrapolate(zone, targetRows, deadlines.stops);
-            observer.reached(targetTag, target, zone, targetRows);
-            if (zonesOf(targetTag).add(target, zone, targetRows, observer.mostZones(targetTag), deadlines)) {
-                pending.enqueue(targetTag);
-                pending.enqueue(target);
+    private void expand(CoverGraph graph, ZoneStepper stepper, int tag, int source) {
+        int rows = stepper.startFrom(source, tag);
+        int size = rows * rows;
+        ZoneLists lists = zonesOf(tag);
+        int first = lists.takeFresh(source);
+        int length = (lists.count(source) - first) * size;
+        fresh = fresh.length < length ? new int[2 * length] : fresh;
+        System.arraycopy(lists.zones(source), ZoneLists.FIRST_ZONE + first * size, fresh, 0, length);
+        for (int edge = graph.firstEdge(source); edge < graph.firstEdge(source + 1); edge++) {
+            CoverMove move = graph.move(edge);
+            for (int at = 0; at < length; at += size) {
+                countMove(size);
+                stepper.follow(edge, move, fresh, at);
             }
         }
     }

@@ -128,6 +128,7 @@ final class ModeMoves {
         int option = single ? optionOf(starters.getFirst()) : NO_OPTION;
         return new CoverMove(
                 all.size(),
+                members,
                 windows,
                 touched,
                 everything,
@@ -209,6 +210,7 @@ final class ModeMoves {
         int target = change.target() == CoverSwitch.EXIT ? change.source() : change.target();
         CoverMove move = new CoverMove(
                 all.size(),
+                List.of(),
                 new int[0],
                 restarts,
                 fields.bitsOf(change.kept()),

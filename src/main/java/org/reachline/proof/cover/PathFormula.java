@@ -18,6 +18,9 @@ public sealed interface PathFormula {
     /** Some step leaves the state, or an urgent switch, or any switch if paths may take those. */
     record HasEdge() implements PathFormula {}
 
+    /** Something that holds where another formula does, and perhaps elsewhere too. */
+    record FollowsFrom(PathFormula sufficient) implements PathFormula {}
+
     record Negation(PathFormula operand) implements PathFormula {}
 
     record All(List<PathFormula> operands) implements PathFormula {}

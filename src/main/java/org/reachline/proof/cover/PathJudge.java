@@ -11,6 +11,7 @@ import org.reachline.proof.cover.PathFormula.CanReachAfter;
 import org.reachline.proof.cover.PathFormula.Fact;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.FallsDue;
+import org.reachline.proof.cover.PathFormula.FollowsFrom;
 import org.reachline.proof.cover.PathFormula.HasEdge;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
@@ -52,6 +53,7 @@ final class PathJudge {
             case HasEdge() ->
                 arena.where(marking -> arena.limited.get(marking)
                         || arena.anyEdge(marking, edge -> graph.isSure(edge) && isOnPaths(edge)));
+            case FollowsFrom(PathFormula sufficient) -> surely(sufficient);
             case Negation(PathFormula operand) -> arena.allBut(maybe(operand));
             case All(List<PathFormula> operands) ->
                 common(operands.stream().map(this::surely).toList());
@@ -67,7 +69,7 @@ final class PathJudge {
         };
     }
 
-    private BitSet maybe(PathFormula formula) {
+    BitSet maybe(PathFormula formula) {
         return switch (formula) {
             case Fact(int _, int fact) -> arena.where(marking -> graph.holds(fact, marking));
             case Negation(PathFormula operand) -> arena.allBut(surely(operand));
@@ -84,7 +86,7 @@ final class PathJudge {
                 goals.or(maybe(goal));
                 yield arena.reaching(goals, passable, this::isOnPaths);
             }
-            case Unknown _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ -> arena.reached;
+            case Unknown _, FollowsFrom _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ -> arena.reached;
         };
     }
 

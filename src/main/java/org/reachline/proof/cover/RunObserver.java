@@ -8,6 +8,9 @@ interface RunObserver {
     /** Is added to the result of {@link #tagAfter} if the observer's clock starts again. */
     int RESTART = 1 << 30;
 
+    /** Stands for the tag of a run that is not to be followed. */
+    int REJECTED = -1;
+
     default int tagAt(int entry) {
         return 0;
     }
@@ -31,6 +34,11 @@ interface RunObserver {
 
     /** Runs can take an edge that breaks an assumption. */
     default void breached(int source, int edge) {}
+
+    /** Whether a run that breaks the query has a high value on the observer's clock, and not a low one. */
+    default boolean seeksLongTimes() {
+        return false;
+    }
 
     /** Whether the rest of the search could not change the answer, as when all that was to be proved is in doubt. */
     default boolean hasSeenEnough() {

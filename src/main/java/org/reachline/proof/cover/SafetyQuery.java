@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * @param wantsAllBreaches whether to go on after the first breach of one of them
  */
 public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBreaches, int mostZones)
-        implements CoverQuery<SafetyQuery.Doubts> {
+        implements CoverQuery<SafetyQuery.Doubts>, BreakableQuery {
     /** In one mode, a fact holds in each state, and each step that has the signal {@code sent} has the signal {@code taken}. */
     public record Check(int mode, int fact, int sent, int taken) {
         public Check in(int otherMode) {
@@ -38,6 +38,10 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
             checker.broken.set(0, checks.size());
         }
         return new Doubts(checker.broken, List.copyOf(checker.breaches));
+    }
+
+    RunObserver newObserver(CoverGraph graph) {
+        return new Checker(this, graph);
     }
 
     private static final class Checker implements RunObserver {

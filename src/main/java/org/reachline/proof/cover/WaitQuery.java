@@ -14,7 +14,7 @@ import com.google.common.graph.MutableGraph;
  * @param zonesOutside the most zones of a marking while no wait is open
  */
 public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside)
-        implements CoverQuery<WaitQuery.TimeBound> {
+        implements CoverQuery<WaitQuery.TimeBound>, BreakableQuery {
     private static final int CLOSED = 0;
     private static final int OPEN = 1;
 
@@ -28,10 +28,19 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
     @Override
     public TimeBound answer(CoverSearch search) {
-        CoverGraph graph = search.newGraph(limit == Long.MAX_VALUE ? 0 : limit);
+        CoverGraph graph = search.newGraph(horizon());
         Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
         search.run(graph, watch);
         return new TimeBound(watch.isProved(), watch.time);
+    }
+
+    @Override
+    public long horizon() {
+        return limit == Long.MAX_VALUE ? 0 : limit;
+    }
+
+    RunObserver newObserverOfRuns(CoverGraph graph) {
+        return shortest ? new ShortestWatch(this, graph) : new LateWatch(this, graph);
     }
 
     private abstract static class Watch implements RunObserver {
@@ -111,6 +120,38 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
         @Override
         boolean isProved() {
             return super.isProved() && !Graphs.hasCycle(urgentSwitches);
+        }
+    }
+
+    /** Waits for a move that is made too late, since a run ends with a move, or for a marking in which a wait can last for ever. */
+    private static final class LateWatch extends Watch {
+        LateWatch(WaitQuery query, CoverGraph graph) {
+            super(query, graph);
+        }
+
+        @Override
+        public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
+            if (tag == OPEN) {
+                time = Math.max(time, OpenZones.highest(moments, rows, rows - 1));
+            }
+        }
+
+        @Override
+        public void reached(int tag, int marking, int[] moments, int rows) {
+            if (tag == OPEN) {
+                time = OpenZones.highest(moments, rows, rows - 1) == OpenZones.INFINITE ? OpenZones.INFINITE : time;
+                OpenZones.dropLowerBounds(moments, rows, rows - 1);
+            }
+        }
+
+        @Override
+        public boolean hasSeenEnough() {
+            return time > Math.min(query.limit, CoverNet.LONGEST_TIME);
+        }
+
+        @Override
+        public boolean seeksLongTimes() {
+            return true;
         }
     }
 

@@ -56,6 +56,18 @@ final class ZoneLists {
         return first;
     }
 
+    /** Whether one zone of a list holds all of another. */
+    boolean holds(int list, int[] zone, int rows) {
+        int size = rows * rows;
+        for (int index = count(list) - 1; index >= 0; index--) {
+            comparisons++;
+            if (OpenZones.isWithin(zone, 0, zones(list), FIRST_ZONE + index * size, size)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Adds a zone, which may be changed. Returns whether the list has a fresh zone now, and had none before. */
     boolean add(int list, int[] zone, int rows, int mostZones, MarkingClocks deadlines) {
         int size = rows * rows;
@@ -63,13 +75,10 @@ final class ZoneLists {
             append(list, newList(list, size), zone, size);
             return true;
         }
-        int[] zones = zones(list);
-        comparisons += zones[COUNT];
-        for (int index = zones[COUNT] - 1; index >= 0; index--) {
-            if (OpenZones.isWithin(zone, 0, zones, FIRST_ZONE + index * size, size)) {
-                return false;
-            }
+        if (holds(list, zone, rows)) {
+            return false;
         }
+        int[] zones = zones(list);
         comparisons += (long) zones[COUNT] * rows;
         boolean hadFresh = zones[EXPANDED] < zones[COUNT];
         boolean widens = ++zones[GROWTHS] > GROWTHS_BEFORE_WIDENING + GROWTHS_PER_ZONE * mostZones;

@@ -1,5 +1,7 @@
 package org.reachline.proof.line;
 
+import org.reachline.model.Move;
+import org.reachline.proof.cover.CoverRun;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ public final class CoverBuilder {
     private final List<Predicate<LineSwitch>> marks = new ArrayList<>();
     private Switches wanted = Switches.KEEPING;
     private boolean generous;
+    private boolean apart;
     private IntPredicate timeDiverges = _ -> false;
 
     /** Which switches a cover has. */
@@ -134,6 +137,11 @@ public final class CoverBuilder {
         wanted = some;
     }
 
+    /** Makes the cover's modes just the line's, in their order, even if some look alike. */
+    public void keepModesApart() {
+        apart = true;
+    }
+
     /** Lets counters go far beyond the numbers that the nets name. */
     public void allowLargeCounters() {
         generous = true;
@@ -151,11 +159,17 @@ public final class CoverBuilder {
     }
 
     public Cover build() {
-        Map<CoverMode, Integer> alike = new LinkedHashMap<>();
+        List<CoverMode> distinct = new ArrayList<>();
+        Map<CoverMode, Integer> alike = new HashMap<>();
         Map<Integer, Integer> modeOf = new HashMap<>();
         for (int mode : modes) {
             Interruption.poll();
-            modeOf.put(mode, alike.computeIfAbsent(modeOf(mode), _ -> alike.size()));
+            CoverMode own = modeOf(mode);
+            int index = apart ? distinct.size() : alike.computeIfAbsent(own, _ -> distinct.size());
+            if (index == distinct.size()) {
+                distinct.add(own);
+            }
+            modeOf.put(mode, index);
         }
         BitSet entries = new BitSet();
         modes.stream()
@@ -165,10 +179,44 @@ public final class CoverBuilder {
         CoverNet net = new CoverNet(
                 line.model().rules(),
                 places.tokenLimits(generous),
-                List.copyOf(alike.keySet()),
+                distinct,
                 entries,
                 switchesOf(modeOf));
         return new Cover(net, modeOf, ports);
+    }
+
+    /** Returns the places that tell only an interface's phase. */
+    public BitSet phasePlaces() {
+        return places.phasePlaces();
+    }
+
+    /** Returns the condition that the line's marking in a mode is one that the cover's tokens can stand for. */
+    public LineCondition appearanceOf(int[] tokens, int mode) {
+        return places.appearanceOf(tokens, mode);
+    }
+
+    /** Returns the model's moves for a run of the cover, which has all stations exactly and keeps its modes apart. */
+    public List<Move> realMovesOf(CoverRun run) {
+        Map<Integer, Integer> modeOf = new HashMap<>();
+        modes.forEach(mode -> modeOf.put(mode, modeOf.size()));
+        Map<Integer, ModeTransitions> transitions = new HashMap<>();
+        List<Move> moves = new ArrayList<>();
+        for (CoverRun.TimedMove move : run.moves()) {
+            int mode = modes.get(run.visits().get(moves.size()).mode());
+            if (move.change() == null) {
+                ModeTransitions own =
+                        transitions.computeIfAbsent(mode, _ -> new ModeTransitions(places, line.mode(mode)));
+                moves.add(new Move.Fire(move.delay(), own.realOf(move.transitions())));
+            } else {
+                Optional<CoverSwitch> taken = Optional.of(move.change().neverSure());
+                LineSwitch real = line.switchesFrom(mode).stream()
+                        .filter(change -> taken.equals(switchOf(change, modeOf).map(CoverSwitch::neverSure)))
+                        .findFirst()
+                        .orElseThrow();
+                moves.add(new Move.Reconfigure(move.delay(), line.switches().indexOf(real)));
+            }
+        }
+        return moves;
     }
 
     private CoverMode modeOf(int mode) {

@@ -102,6 +102,33 @@ final class CoverPlaces {
         return tokens;
     }
 
+    BitSet phasePlaces() {
+        BitSet phases = new BitSet();
+        interfaces.keySet().forEach(station -> phases.set(phasePlace(station, 0), observablePlace(station, 0)));
+        return phases;
+    }
+
+    /** Returns all that one of the cover's markings says of the line's. */
+    LineCondition appearanceOf(int[] tokens, int mode) {
+        List<LineCondition> parts = new ArrayList<>();
+        inside.stream().filter(line.mode(mode).stations()::get).forEach(station -> {
+            List<Formula> known = new ArrayList<>();
+            if (exact.get(station)) {
+                int[] own = line.stations().get(station).places().stream().toArray();
+                known.add(Formula.having(
+                        own, IntStream.of(own).map(place -> tokens[placeOf(place)]).toArray()));
+            } else {
+                for (Formula observable : interfaceOf(station).boundary().observables()) {
+                    known.add(tokens[observablePlace(station, known.size())] > 0 ? observable : Logic.not(observable));
+                }
+            }
+            BitSet alone = new BitSet();
+            alone.set(station);
+            parts.add(new LineCondition.Part(alone, Logic.join(true, known)));
+        });
+        return new LineCondition.Junction(true, parts);
+    }
+
     /** Returns the places that a switch keeps, or those whose clocks it keeps. */
     BitSet keptBy(LineSwitch change, boolean clocks) {
         BitSet kept = new BitSet();

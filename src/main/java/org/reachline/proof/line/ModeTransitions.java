@@ -125,6 +125,14 @@ final class ModeTransitions {
         return List.copyOf(found);
     }
 
+    /** Returns the real transitions of some that stand for those of exact stations, in ascending order. */
+    List<Integer> realOf(List<Integer> some) {
+        return standIns.keySet().stream()
+                .filter(real -> standIns.getOrDefault(real, List.of()).stream().anyMatch(some::contains))
+                .sorted()
+                .toList();
+    }
+
     List<CoverTransition> build() {
         List<CoverTransition> all = new ArrayList<>();
         while (all.size() < planned.size()) {

@@ -1,0 +1,119 @@
+package org.reachline.proof;
+
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.reachline.decide.Board;
+import org.reachline.model.Move;
+import org.reachline.proof.cover.BreakableQuery;
+import org.reachline.proof.cover.CoverRun;
+import org.reachline.proof.cover.RunSearch;
+import org.reachline.proof.cover.SafetyQuery;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.Lemmas;
+import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.RealRuns;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.walk.WalkNets;
+import org.reachline.walk.WalkSequels;
+
+/**
+ * Turns a run that breaks a proof on interfaces into a real one, which finds races that are too narrow for random walks. The whole line is
+ * searched exactly, but only along that run: its stations must show the same changes in the same order. Thread-safe.
+ */
+final class Refuter {
+    static final String WORDS = "a search along a failed proof";
+
+    private static final long MOST_WORK = 20_000_000;
+
+    private final Board board;
+    private final CoverRuns runs;
+    /** Guards the walks and the interpreter. */
+    private final ReentrantLock lock = new ReentrantLock();
+
+    private final Supplier<EntryWalks> entries;
+    private final Supplier<WalkSequels> sequels;
+    private final Supplier<Interpreter> interpreter;
+
+    /** Adds a question's facts and signals to a cover, and gives its query once that is built. */
+    interface Poser extends Function<CoverBuilder, Function<Cover, BreakableQuery>> {}
+
+    Refuter(Board board, CoverRuns runs, Supplier<WalkNets> nets) {
+        this.board = board;
+        this.runs = runs;
+        entries = Suppliers.memoize(
+                () -> new EntryWalks(nets.get(), board.questions().model()));
+        sequels = Suppliers.memoize(() -> new WalkSequels(board, nets.get()));
+        interpreter = Suppliers.memoize(() -> new Interpreter(board.questions().model()));
+    }
+
+    /** Seeks a real run that breaks a query, and posts all that it and walks after it show. */
+    void seek(ModeCluster cluster, Rung rung, Reads reads, Poser poser) {
+        CoverBuilder builder = cluster.newCover(rung, reads);
+        Function<Cover, BreakableQuery> query = poser.apply(builder);
+        Cover cover = builder.build();
+        runs.explore(cover.net(), MOST_WORK, search -> RunSearch.breaking(search, query.apply(cover)))
+                .flatMap(run -> realRun(cluster, sightsOf(run, builder, cover), poser, false))
+                .ifPresent(moves -> locked(() -> {
+                    sequels.get().goOnFrom(moves);
+                    return true;
+                }));
+    }
+
+    /** Returns real moves to a state of one mode that looks like the end of a cover's run. */
+    Optional<List<Move>> follow(ModeCluster cluster, CoverRun run, CoverBuilder builder, Cover cover, int mode) {
+        List<IntFunction<LineCondition>> sights = sightsOf(run, builder, cover);
+        IntFunction<LineCondition> last = sights.getLast();
+        sights.add(own -> own == mode ? last.apply(own) : LineCondition.constant(false));
+        return realRun(cluster, sights, _ -> _ -> new SafetyQuery(List.of(), new BitSet(), false, 1), true);
+    }
+
+    /** Returns what the line must look like at each marking of a run, in each mode. */
+    private static List<IntFunction<LineCondition>> sightsOf(CoverRun run, CoverBuilder builder, Cover cover) {
+        List<IntFunction<LineCondition>> sights = new ArrayList<>();
+        for (CoverRun.Visit visit : run.visits()) {
+            sights.add(mode -> cover.modeOf(mode) == visit.mode()
+                    ? builder.appearanceOf(visit.tokens(), mode)
+                    : LineCondition.constant(false));
+        }
+        return sights;
+    }
+
+    private Optional<List<Move>> realRun(
+            ModeCluster cluster, List<IntFunction<LineCondition>> sights, Poser poser, boolean endsAtLastSight) {
+        CoverBuilder builder = new CoverBuilder(
+                cluster.line, cluster.boundaries, cluster.modes, cluster.rungs.stations, Map.of(), Lemmas.NONE);
+        builder.keepModesApart();
+        builder.allowLargeCounters();
+        Function<Cover, BreakableQuery> query = poser.apply(builder);
+        RunSearch.Guide guide = new RunSearch.Guide(
+                sights.stream().map(sight -> builder.fact(sight, false)).toList(), endsAtLastSight);
+        Cover whole = builder.build();
+        return runs.explore(whole.net(), MOST_WORK, search -> RunSearch.breaking(search, query.apply(whole), guide))
+                .flatMap(run -> locked(() -> entries.get()
+                        .pathTo(cluster.modes.get(run.visits().getFirst().mode()))
+                        .flatMap(approach -> {
+                            List<Move> moves = new ArrayList<>(approach);
+                            moves.addAll(builder.realMovesOf(run));
+                            return RealRuns.edgesOf(moves, interpreter.get());
+                        })));
+    }
+
+    private <T> T locked(Supplier<T> work) {
+        lock.lock();
+        try {
+            return work.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -103,6 +103,7 @@ final class CoverRuns {
                     memory.heldBytes());
             return found;
         } catch (NoVerdictException tooLarge) {
+            LOG.debug("no answer: {}", tooLarge.getMessage());
             return Optional.empty();
         }
     }

@@ -33,7 +33,7 @@ import org.reachline.walk.WalkSequels;
 final class Refuter {
     static final String WORDS = "a search along a failed proof";
 
-    private static final long MOST_WORK = 20_000_000;
+    private static final long MOST_WORK = 10_000_000;
 
     private final Board board;
     private final CoverRuns runs;

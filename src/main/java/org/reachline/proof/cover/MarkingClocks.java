@@ -2,6 +2,7 @@ package org.reachline.proof.cover;
 
 import static org.reachline.proof.cover.OpenZones.INFINITE;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -122,6 +123,10 @@ final class MarkingClocks {
             OpenZones.raiseUpperBounds(zone, rows, row, caps[row]);
         }
         moments.accept(zone);
+    }
+
+    boolean isEager(int row) {
+        return Ints.contains(eagerRows, row);
     }
 
     /** Returns the least deadline or cap of a row that is not below some value. A bound that keeps growing is raised to it. */

@@ -18,6 +18,9 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
     private static final int CLOSED = 0;
     private static final int OPEN = 1;
 
+    /** One hull in a wait loses how its time relates to the other clocks. A few zones keep enough of that. */
+    private static final int ZONES_INSIDE = 16;
+
     /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes. */
     public record TimeBound(boolean proved, long time) {}
 
@@ -85,7 +88,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
         @Override
         public int mostZones(int tag) {
-            return tag == OPEN ? MANY_ZONES : query.zonesOutside;
+            return tag == OPEN ? Math.max(ZONES_INSIDE, 4 * query.zonesOutside) : query.zonesOutside;
         }
     }
 

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
- * Numbered lists of zones, each of which only ever gains points. A list that would grow too long becomes one hull for good, and a hull
- * that keeps growing is widened. One thread uses it at a time.
+ * Numbered lists of zones, each of which only ever gains points. In a list that is full, a new zone and the nearest one become their hull. A list
+ * that keeps growing becomes one hull for good, which is widened. One thread uses it at a time.
  */
 final class ZoneLists {
     /** Real hulls settle after a few additions. One that has grown so often follows a loop that adds a little time in each round. */
     private static final int GROWTHS_BEFORE_WIDENING = 100;
 
-    private static final int GROWTHS_PER_ZONE = 4;
+    private static final int GROWTHS_PER_ZONE = 40;
 
     private static final int BYTES_PER_LIST = 20;
     private static final long BYTES_AT_ONCE = 1 << 16;
@@ -82,7 +82,7 @@ final class ZoneLists {
         comparisons += (long) zones[COUNT] * rows;
         boolean hadFresh = zones[EXPANDED] < zones[COUNT];
         boolean widens = ++zones[GROWTHS] > GROWTHS_BEFORE_WIDENING + GROWTHS_PER_ZONE * mostZones;
-        if (mostZones == 1 || zones[COUNT] > mostZones || widens) {
+        if (mostZones == 1 || widens) {
             zones[IS_HULL] = 1;
         }
         for (int index = zones[COUNT] - 1; index >= 0; index--) {
@@ -97,8 +97,29 @@ final class ZoneLists {
                 remove(zones, index, size);
             }
         }
+        if (zones[COUNT] >= mostZones) {
+            int nearest = nearestTo(zone, zones, size);
+            OpenZones.growToHull(zone, zones, FIRST_ZONE + nearest * size, size);
+            remove(zones, nearest, size);
+        }
         append(list, zones, zone, size);
         return !hadFresh;
+    }
+
+    private static int nearestTo(int[] zone, int[] zones, int size) {
+        int nearest = 0;
+        long leastDistance = Long.MAX_VALUE;
+        for (int index = 0; index < zones[COUNT]; index++) {
+            long distance = 0;
+            for (int bound = 0; bound < size; bound++) {
+                distance += Math.abs(zone[bound] - zones[FIRST_ZONE + index * size + bound]);
+            }
+            if (distance < leastDistance) {
+                leastDistance = distance;
+                nearest = index;
+            }
+        }
+        return nearest;
     }
 
     /** Gives up each bound that has grown beyond the list's only zone, as far as the deadlines allow. */

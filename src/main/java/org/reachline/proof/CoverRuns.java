@@ -1,10 +1,10 @@
 package org.reachline.proof;
 
-import java.util.function.Function;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Resources;
 import org.reachline.platform.failure.NoVerdictException;

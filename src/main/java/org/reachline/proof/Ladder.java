@@ -1,11 +1,9 @@
 package org.reachline.proof;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import org.reachline.walk.WalkNets;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
@@ -23,6 +22,7 @@ import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.StationLine;
+import org.reachline.walk.WalkNets;
 
 /**
  * Passes what can be proved without exploring the whole model: on single stations, on their neighbours' interfaces, and on the whole line

@@ -52,7 +52,13 @@ final class ModeCluster {
     /** A kind of query whose search has passed its budget on a rung. */
     private record Excess(Class<?> kind, Rung rung) {}
 
-    ModeCluster(Board board, StationLine line, List<Boundary> boundaries, List<Integer> modes, CoverRuns runs, Refuter refuter) {
+    ModeCluster(
+            Board board,
+            StationLine line,
+            List<Boundary> boundaries,
+            List<Integer> modes,
+            CoverRuns runs,
+            Refuter refuter) {
         this.board = board;
         this.line = line;
         this.boundaries = boundaries;
@@ -73,7 +79,8 @@ final class ModeCluster {
                 first.line,
                 first.boundaries,
                 all.stream().flatMap(some -> some.modes.stream()).sorted().toList(),
-                first.runs, first.refuter);
+                first.runs,
+                first.refuter);
         union.lemmas = all.stream().map(some -> some.lemmas).reduce(Lemmas.NONE, Lemmas::and);
         return union;
     }
@@ -120,6 +127,9 @@ final class ModeCluster {
         CoverBuilder builder = new CoverBuilder(line, boundaries, modes, exact, faces, granted);
         if (isWholeLine(rung) || rung.mostWork() > Effort.SLICES.sliceWork) {
             builder.allowLargeCounters();
+        }
+        if (rung.isPrecise()) {
+            builder.keepModesApart();
         }
         return builder;
     }

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.model.Move;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +8,9 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.Move;
 import org.reachline.model.StateFormula;
+import org.reachline.property.CtlCheck;
 
 /**
  * A formula about paths that some questions need, in one mode each or in several. It collects the modes for which it is proved, and passes
@@ -113,7 +114,7 @@ final class PathGoal {
     /** Returns the open questions that fail if the formula is false in any reachable state of a mode. */
     List<Question> refutedBy(int mode) {
         return needs.keySet().stream()
-                .filter(question -> kind == Kind.ALWAYS && board.isOpen(question))
+                .filter(question -> kind == Kind.ALWAYS && !CtlCheck.hasPath(formula, false) && board.isOpen(question))
                 .filter(question -> needs.getOrDefault(question, List.of()).contains(mode))
                 .toList();
     }

@@ -74,8 +74,13 @@ final class PathGoals {
                     .filter(LineSwitch::keepsAnything)
                     .forEach(change -> onlyDeclared.clear(change.target()));
         }
-        PathGoal goal =
-                new PathGoal(board, body.isPresent() ? Kind.ALWAYS : Kind.AT_FIRST, body.orElse(shared.formula()), shared.scope(), needs, onlyDeclared);
+        PathGoal goal = new PathGoal(
+                board,
+                body.isPresent() ? Kind.ALWAYS : Kind.AT_FIRST,
+                body.orElse(shared.formula()),
+                shared.scope(),
+                needs,
+                onlyDeclared);
         StateFormula.ExistsUntil reachability = goal.reachability();
         if (reachability != null && reachability.goal() instanceof StateFormula.Marking(List<Formula> byMode)) {
             BitSet atGoal = new BitSet();

@@ -1,21 +1,21 @@
 package org.reachline.proof;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.IntFunction;
-import org.reachline.proof.cover.CoverRun;
-import org.reachline.proof.cover.RunSearch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.cover.CoverRun;
 import org.reachline.proof.cover.PathFormula;
 import org.reachline.proof.cover.PathQuery;
+import org.reachline.proof.cover.RunSearch;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Reads;
@@ -50,9 +50,8 @@ final class PathProofs {
     }
 
     void prove() {
-        List<PathGoal> formulas = goals.keySet().stream()
-                .filter(PathGoal::hasFormula)
-                .toList();
+        List<PathGoal> formulas =
+                goals.keySet().stream().filter(PathGoal::hasFormula).toList();
         List<PathGoal> builtIn =
                 goals.keySet().stream().filter(goal -> !formulas.contains(goal)).toList();
         if (effort == Effort.SLICES) {
@@ -81,7 +80,9 @@ final class PathProofs {
 
     /** One station that never stops is enough to rule out deadlocks and standstills. */
     private void attemptOnEachStation(List<PathGoal> builtIn) {
-        cluster.rungs.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
+        if (cluster.rungs.timed || cluster.rungs.stations.cardinality() > 1) {
+            cluster.rungs.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
+        }
     }
 
     private Rung alone(int station) {
@@ -124,7 +125,11 @@ final class PathProofs {
                                 modesOf(proofs.atEntry().get(2 * index), cover),
                                 rung.words());
                 if (cluster.isWholeLine(rung)) {
-                    refute(rung, reads, open.get(index), modesOf(proofs.suspect().get(2 * index), cover));
+                    refute(
+                            rung,
+                            reads,
+                            open.get(index),
+                            modesOf(proofs.suspect().get(2 * index), cover));
                 }
             }
         });

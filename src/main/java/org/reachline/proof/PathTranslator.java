@@ -68,7 +68,8 @@ final class PathTranslator {
                 new PathFormula.All(operands.stream().map(this::translate).toList());
             case StateFormula.ExistsUntil until -> canReach(until);
             case StateFormula.AllUntil(StateFormula through, StateFormula end) -> mustReach(through, end);
-            case StateFormula.Deadlock _ when goal.takesSwitches() -> new PathFormula.Negation(new PathFormula.HasEdge());
+            case StateFormula.Deadlock _
+            when goal.takesSwitches() -> new PathFormula.Negation(new PathFormula.HasEdge());
             default -> new PathFormula.Unknown();
         };
     }

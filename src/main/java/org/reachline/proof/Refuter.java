@@ -35,7 +35,6 @@ final class Refuter {
 
     private static final long MOST_WORK = 10_000_000;
 
-    private final Board board;
     private final CoverRuns runs;
     /** Guards the walks and the interpreter. */
     private final ReentrantLock lock = new ReentrantLock();
@@ -48,7 +47,6 @@ final class Refuter {
     interface Poser extends Function<CoverBuilder, Function<Cover, BreakableQuery>> {}
 
     Refuter(Board board, CoverRuns runs, Supplier<WalkNets> nets) {
-        this.board = board;
         this.runs = runs;
         entries = Suppliers.memoize(
                 () -> new EntryWalks(nets.get(), board.questions().model()));

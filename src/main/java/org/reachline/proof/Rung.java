@@ -12,6 +12,11 @@ import java.util.BitSet;
  * @param mostWork the budget of one search
  */
 record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
+    /** Whether it is one of the last, which give up no more than they must. */
+    boolean isPrecise() {
+        return mostZones > 1 && mostWork > Effort.SLICES.sliceWork;
+    }
+
     /** Whether a search on it is bound to pass its budget, if one on another has. */
     boolean isHarderThan(Rung other) {
         return holdsAll(exact, other.exact)

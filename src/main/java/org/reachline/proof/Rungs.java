@@ -24,7 +24,7 @@ final class Rungs {
     private final List<BitSet> reads;
 
     private final List<BitSet> drivers;
-    private final boolean timed;
+    final boolean timed;
 
     Rungs(StationLine line, List<Integer> modes) {
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();

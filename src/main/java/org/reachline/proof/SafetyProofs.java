@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,8 +125,7 @@ final class SafetyProofs {
 
     private void climb(ModeCluster cluster, List<Rung> rungs, List<SafetyDuty> duties) {
         for (Rung rung : rungs) {
-            List<SafetyDuty> left =
-                    duties.stream().filter(this::isOpen).toList();
+            List<SafetyDuty> left = duties.stream().filter(this::isOpen).toList();
             if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
                 attempt(cluster, rung, left);
             }

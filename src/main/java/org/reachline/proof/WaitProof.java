@@ -1,19 +1,18 @@
 package org.reachline.proof;
 
-import java.util.HashSet;
-import java.util.function.Function;
-import com.google.common.base.Functions;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
+import com.google.common.base.Functions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
@@ -113,8 +112,14 @@ final class WaitProof {
 
     private long loosestLimit(List<Integer> judged, boolean lower) {
         return lower
-                ? judged.stream().mapToLong(index -> claimOf(index).least()).min().orElseThrow()
-                : judged.stream().mapToLong(index -> claimOf(index).limit()).max().orElseThrow();
+                ? judged.stream()
+                        .mapToLong(index -> claimOf(index).least())
+                        .min()
+                        .orElseThrow()
+                : judged.stream()
+                        .mapToLong(index -> claimOf(index).limit())
+                        .max()
+                        .orElseThrow();
     }
 
     private void note(int property, long time, boolean lower, Rung rung) {

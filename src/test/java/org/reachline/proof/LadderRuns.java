@@ -31,6 +31,8 @@ final class LadderRuns {
                 .filter(any -> board.questions().properties().get(any).name().equals(property))
                 .findFirst()
                 .orElseThrow();
-        return board.ruling(new Question.PropertyHolds(index)).map(Ruling.Passed.class::cast);
+        return board.ruling(new Question.PropertyHolds(index))
+                .filter(Ruling.Passed.class::isInstance)
+                .map(Ruling.Passed.class::cast);
     }
 }

@@ -35,7 +35,7 @@ import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Models;
 import org.reachline.testing.WholeGraph;
 
-/** Holds every pass and bound of the ladder against the plain definitions. No walk comes first, so each claim that is false climbs every rung. */
+/** Holds every pass, bound and failure of the ladder against the plain definitions. No walk comes first, so each claim that is false climbs every rung. */
 final class ProofComparison {
     private static final int RARE_MARKINGS = 4;
 
@@ -43,6 +43,11 @@ final class ProofComparison {
     final Multiset<String> holding = TreeMultiset.create();
 
     final Multiset<String> proved = TreeMultiset.create();
+
+    /** The same for those that are false. */
+    final Multiset<String> failing = TreeMultiset.create();
+
+    final Multiset<String> refuted = TreeMultiset.create();
 
     enum Outcome {
         PROVED,
@@ -102,13 +107,19 @@ final class ProofComparison {
                 if (question instanceof Question.PropertyHolds(int index)) {
                     compareBounds(pass, verdicts.get(index), subject + ", " + title);
                 }
+            } else if (board.ruling(question).isPresent()) {
+                refuted.add(kind);
+                assertThat(holds)
+                        .as("%s is refuted by %s, %s", question, board.ruling(question), title)
+                        .isFalse();
             }
+            failing.add(kind, holds ? 0 : 1);
         }
         List<Claim> tight = justTooTight(claims, verdicts);
         tight.addAll(truth.denialsOfRareMarkings());
         Board second = climb(withClaims(parsed.model(), tight));
         for (int index = 0; index < tight.size(); index++) {
-            assertThat(second.ruling(new Question.PropertyHolds(index)))
+            assertThat(second.ruling(new Question.PropertyHolds(index)).filter(Ruling.Passed.class::isInstance))
                     .as("%s, %s", tight.get(index), title)
                     .isEmpty();
         }

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
 
 /** Each model has a false claim that a tempting shortcut would pass. Most have a twin that is true, and must be proved. */
 class ProofTrapsTest {
@@ -158,7 +159,11 @@ class ProofTrapsTest {
                   connect gate.ok -> sink.ok
                 }
                 """);
-        assertThat(board.open()).anyMatch(Question.NoLostEvent.class::isInstance);
+        Question lost = board.questions().all().stream()
+                .filter(Question.NoLostEvent.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+        assertThat(board.ruling(lost)).containsInstanceOf(Ruling.Failed.class);
     }
 
     @ParameterizedTest

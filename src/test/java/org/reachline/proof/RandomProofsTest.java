@@ -20,20 +20,25 @@ class RandomProofsTest {
     @Test
     void onLinesOfStationsAllThatIsProvedHoldsAndEachKindIsOftenProved() {
         forEachSeed(40, seed -> ladder.compare(RandomStationLines.text(seed), "seed " + seed));
-        assertEachKindIsOftenProved();
+        assertEachKindIsOftenDecided();
     }
 
     @Test
     void onLinesThatEachStressAFewFeaturesAllThatIsProvedHolds() {
         forEachSeed(40, seed -> ladder.compare(RandomTangledLines.text(seed), "seed " + seed));
-        assertEachKindIsOftenProved();
+        assertEachKindIsOftenDecided();
     }
 
-    private void assertEachKindIsOftenProved() {
+    private void assertEachKindIsOftenDecided() {
         for (String kind : List.of("InvariantHolds", "NoDeadlock", "NoLostEvent", "NoTimeLock", "Holds", "LeadsTo")) {
             assertThat(ladder.proved.count(kind))
                     .as("%s of %s among %s", kind, ladder.proved, ladder.holding)
                     .isGreaterThan(ladder.holding.count(kind) / 5);
+        }
+        for (String kind : List.of("InvariantHolds", "NoLostEvent", "Holds", "LeadsTo")) {
+            assertThat(ladder.refuted.count(kind))
+                    .as("%s of %s among %s", kind, ladder.refuted, ladder.failing)
+                    .isGreaterThan(ladder.failing.count(kind) / 5);
         }
     }
 

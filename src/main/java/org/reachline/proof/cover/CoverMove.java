@@ -1,7 +1,7 @@
 package org.reachline.proof.cover;
 
-import java.util.List;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.CoverTransition.Start;
 

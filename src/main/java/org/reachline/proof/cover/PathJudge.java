@@ -86,7 +86,8 @@ final class PathJudge {
                 goals.or(maybe(goal));
                 yield arena.reaching(goals, passable, this::isOnPaths);
             }
-            case Unknown _, FollowsFrom _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ -> arena.reached;
+            case Unknown _, FollowsFrom _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ ->
+                arena.reached;
         };
     }
 

@@ -44,7 +44,8 @@ final class RunFinder implements ZoneStepper.Sink {
 
     private record Source(Cell cell, int[] zone) {}
 
-    private record Arrival(Cell cell, int[] zone, int rows, @Nullable Source source, int edge) {}
+    private record Arrival(
+            Cell cell, int[] zone, int rows, @Nullable Source source, int edge) {}
 
     RunFinder(CoverSearch search, CoverGraph graph, RunObserver observer) {
         this.search = search;
@@ -142,7 +143,9 @@ final class RunFinder implements ZoneStepper.Sink {
         List<CoverRun.TimedMove> timed = new ArrayList<>();
         for (int index = moves.size() - 1; index >= 0; index--) {
             timed.add(new CoverRun.TimedMove(
-                    delays.get(index), moves.get(index).transitions(), moves.get(index).change()));
+                    delays.get(index),
+                    moves.get(index).transitions(),
+                    moves.get(index).change()));
         }
         return Optional.of(new CoverRun(visits.reversed(), timed));
     }

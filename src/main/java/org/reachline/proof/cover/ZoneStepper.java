@@ -95,8 +95,7 @@ final class ZoneStepper implements Consumer<int[]> {
             return;
         }
         int next = graph.follow(source, edge);
-        int after =
-                graph.isImpossible(next) ? RunObserver.REJECTED : observer.tagAfter(sourceTag, source, move, next);
+        int after = graph.isImpossible(next) ? RunObserver.REJECTED : observer.tagAfter(sourceTag, source, move, next);
         if (after == RunObserver.REJECTED) {
             return;
         }

@@ -1,7 +1,5 @@
 package org.reachline.proof.line;
 
-import org.reachline.model.Move;
-import org.reachline.proof.cover.CoverRun;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,10 +16,12 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.reachline.model.Formula;
+import org.reachline.model.Move;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.proof.cover.CoverMode;
 import org.reachline.proof.cover.CoverNet;
+import org.reachline.proof.cover.CoverRun;
 import org.reachline.proof.cover.CoverSwitch;
 import org.reachline.proof.cover.CoverTransition;
 import org.reachline.proof.cover.Logic;
@@ -176,12 +176,8 @@ public final class CoverBuilder {
                 .filter(mode -> line.isEntry(mode)
                         && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
-        CoverNet net = new CoverNet(
-                line.model().rules(),
-                places.tokenLimits(generous),
-                distinct,
-                entries,
-                switchesOf(modeOf));
+        CoverNet net =
+                new CoverNet(line.model().rules(), places.tokenLimits(generous), distinct, entries, switchesOf(modeOf));
         return new Cover(net, modeOf, ports);
     }
 

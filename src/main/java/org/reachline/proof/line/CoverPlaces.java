@@ -116,7 +116,8 @@ final class CoverPlaces {
             if (exact.get(station)) {
                 int[] own = line.stations().get(station).places().stream().toArray();
                 known.add(Formula.having(
-                        own, IntStream.of(own).map(place -> tokens[placeOf(place)]).toArray()));
+                        own,
+                        IntStream.of(own).map(place -> tokens[placeOf(place)]).toArray()));
             } else {
                 for (Formula observable : interfaceOf(station).boundary().observables()) {
                     known.add(tokens[observablePlace(station, known.size())] > 0 ? observable : Logic.not(observable));

@@ -22,9 +22,10 @@ public final class RealRuns {
             State source = state;
             Move cut = move.withDelay(Math.min(move.delay(), interpreter.longestWait(source)));
             Optional<State> target = interpreter.followAtAnyMoment(source, cut);
-            Optional<Move> edge = cut instanceof Move.Fire || interpreter.follow(source, cut).isPresent()
-                    ? target.map(_ -> cut)
-                    : target.flatMap(next -> interpreter.moveBetween(source, next));
+            Optional<Move> edge =
+                    cut instanceof Move.Fire || interpreter.follow(source, cut).isPresent()
+                            ? target.map(_ -> cut)
+                            : target.flatMap(next -> interpreter.moveBetween(source, next));
             if (edge.isEmpty()) {
                 return Optional.empty();
             }

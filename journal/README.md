@@ -55,6 +55,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Mistakes and other forms of property, by composition](mistakes-by-composition.md)
 - [Judging any line by composition: traps in place of funnels](seeking-traps.md)
 - [Finding failures by guided random walks](random-walks.md)
+- [Trying a model, and reading its failures](trying-and-debugging.md)
 
 ## Composition
 

@@ -257,13 +257,14 @@ public sealed interface Result {
 
         @Override
         public Complete leavingOut(LeftOut left) {
+            List<ConfigurationResult> rows = judgedAmong(configurations, left);
             return new Complete(
                     model,
                     job,
                     states,
                     edges,
-                    deadlock,
-                    judgedAmong(configurations, left),
+                    rows.stream().anyMatch(ConfigurationResult::hasDeadlock),
+                    rows,
                     properties,
                     undecided,
                     warnings,
@@ -365,6 +366,14 @@ public sealed interface Result {
             return Status.DECIDED;
         }
 
+        /** Returns null if none has one, and that is open in some. */
+        public static @Nullable Boolean anyDeadlock(List<DecidedConfiguration> rows) {
+            if (rows.stream().anyMatch(DecidedConfiguration::hasDeadlock)) {
+                return true;
+            }
+            return rows.stream().anyMatch(row -> row.deadlock() == null) ? null : Boolean.FALSE;
+        }
+
         /** Whether the model may have warnings of a kind that are not listed. */
         public boolean leavesUnjudged(Warning.Kind kind) {
             return unjudgedWarnings.contains(kind.allowance().word());
@@ -391,11 +400,12 @@ public sealed interface Result {
 
         @Override
         public Decided leavingOut(LeftOut left) {
+            List<DecidedConfiguration> rows = judgedAmong(configurations, left);
             return new Decided(
                     model,
                     job,
-                    deadlock,
-                    judgedAmong(configurations, left),
+                    anyDeadlock(rows),
+                    rows,
                     properties,
                     undecided,
                     warnings,

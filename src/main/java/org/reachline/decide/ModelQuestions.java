@@ -87,11 +87,13 @@ public final class ModelQuestions {
     }
 
     /**
-     * Whether a model cannot pass while the question is open. Any other is about a warning that the model does not deny, or about
-     * a planned end. It is worth an answer only if that comes cheaply.
+     * Whether a model cannot pass while the question is open. Any other is about a warning that the model does not deny, a planned
+     * end, or what {@code --only} leaves out. It is worth an answer only if that comes cheaply.
      */
     public boolean isRequired(Question question) {
         return switch (question) {
+            case Question.InvariantHolds(int where, int index) ->
+                model().configurations().get(where).invariants().get(index).judged();
             case Question.NoDeadlock(int configuration) -> !allows(Allowance.DEADLOCK, configuration);
             case Question.NeverTriggered _ -> denies(Allowance.VACUOUS_PROPERTY);
             case Question.NothingToKeep _ -> denies(Allowance.NOT_KEPT);

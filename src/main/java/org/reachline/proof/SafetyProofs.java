@@ -112,10 +112,13 @@ final class SafetyProofs {
         }
     }
 
+    /** An invariant that is not judged is still a lemma. */
     private boolean isWanted(SafetyDuty duty, Effort effort) {
         return neededBy.get(duty).stream()
                 .anyMatch(question -> board.isOpen(question)
-                        && (effort == Effort.SLICES || board.questions().isRequired(question)));
+                        && (effort == Effort.SLICES
+                                || question instanceof Question.InvariantHolds
+                                || board.questions().isRequired(question)));
     }
 
     private boolean isOpen(SafetyDuty duty) {

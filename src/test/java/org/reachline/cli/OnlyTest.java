@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,14 @@ import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.job.SwitchWebs;
+import org.reachline.decide.Board;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Resources;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.proof.Ladder;
 import org.reachline.testing.Models;
+import org.reachline.walk.WalkDecider;
 
 class OnlyTest {
     private static final String LINE = """
@@ -106,6 +114,32 @@ class OnlyTest {
                 .contains("'retuns' names no", "'returns'");
         assertThat(check(Models.PUSHER, "--only", "held_out in Night").expect(2).err())
                 .contains("selects no requirement");
+    }
+
+    @Test
+    void aDeadlockInAConfigurationThatIsLeftOutIsNotInTheResult() throws IOException {
+        assertThat(check(Models.PUSHER, "--only", "Fast", "--json").expect(0).out())
+                .doesNotContain("\"deadlock\":true");
+    }
+
+    @Test
+    void aBrokenInvariantThatIsLeftOutStopsNothing() throws IOException {
+        check(LINE, "--only", "returns", "--fail-fast").expect(0);
+        check(LINE, "--only", "returns", "--fail-fast", "--verdicts-only", "--no-reuse")
+                .expect(0);
+    }
+
+    @Test
+    void proofsStillUseTheInvariantsThatAreLeftOut() {
+        Sources factory = Sources.collect(Path.of("examples/factory/main.tnces"))
+                .withConstants(Map.of("RECIPES", 1, "NO_CUT", 0));
+        Board board = new Board(new ModelQuestions(
+                ModelReader.parse(factory.asking(factory.asked().confinedTo(List.of("sorts"))))));
+        WalkDecider.FIRST.decide(board, Resources.of(2, 1 << 29));
+        new Ladder().decide(board, Resources.of(2, 1 << 29));
+
+        assertThat(board.open()).noneMatch(board.questions()::isRequired);
+        assertThat(board.hasFinding()).isFalse();
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.reachline.decide.KeepLoss;
 import org.reachline.decide.Question;
 import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
@@ -66,7 +67,14 @@ final class BuiltInProperties {
     Optional<Goal> goalOf(Question question) {
         return Optional.ofNullable(
                 switch (question) {
-                    case Question.InvariantHolds(int where, int index) -> new Goal(Goal.Kind.INVARIANT, where, index);
+                    case Question.InvariantHolds(int where, int index) ->
+                        model.configurations()
+                                        .get(where)
+                                        .invariants()
+                                        .get(index)
+                                        .judged()
+                                ? new Goal(Goal.Kind.INVARIANT, where, index)
+                                : null;
                     case Question.NoDeadlock(int where) -> new Goal(Goal.Kind.DEADLOCK, where, 0);
                     case Question.NoStandstill(int where) -> new Goal(Goal.Kind.STANDSTILL, where, 0);
                     case Question.NoTimeLock(int where) -> new Goal(Goal.Kind.TIME_LOCK, where, 0);
@@ -148,6 +156,8 @@ final class BuiltInProperties {
     private List<Invariant> watched(int index) {
         Configuration own = model.configurations().get(index);
         List<Invariant> invariants = new ArrayList<>(own.invariants());
+        // One that is not judged keeps its index, and cannot fail.
+        invariants.replaceAll(one -> one.judged() ? one : new Invariant(one.name(), Formula.always(), one.location()));
         for (KeepLoss loss : lossesBySource.get(index)) {
             invariants.add(new Invariant(
                     KeepLoss.PROPERTY, loss.harmless(), loss.change().location()));

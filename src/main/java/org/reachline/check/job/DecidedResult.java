@@ -138,7 +138,7 @@ final class DecidedResult {
         return new Result.Decided(
                 label.model(),
                 label.job(),
-                anyDeadlock(rows),
+                Result.Decided.anyDeadlock(rows),
                 rows,
                 withProofs(properties),
                 Stream.concat(parsed.unreadToolData().stream().map(Undecided::of), undecided(whyOpen).stream())
@@ -148,13 +148,6 @@ final class DecidedResult {
                 label.timed(work(rows)),
                 error,
                 null);
-    }
-
-    private static @Nullable Boolean anyDeadlock(List<DecidedConfiguration> rows) {
-        if (rows.stream().anyMatch(DecidedConfiguration::hasDeadlock)) {
-            return true;
-        }
-        return rows.stream().anyMatch(row -> row.deadlock() == null) ? null : Boolean.FALSE;
     }
 
     private Work work(List<DecidedConfiguration> rows) {

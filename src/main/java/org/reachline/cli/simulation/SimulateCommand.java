@@ -40,7 +40,7 @@ import picocli.CommandLine.Spec;
         name = "simulate",
         description =
                 "Step through a model by hand, by a script or at random. Exits with 1 if the last state has a finding.",
-        footer = "%nWithout --steps, or --seed alone, it reads these lines:%n%n" + SimulationShell.HELP)
+        footer = "%nUnless it only walks, it reads these lines:%n%n" + SimulationShell.HELP)
 public final class SimulateCommand implements Callable<Integer> {
     private static final int DEFAULT_STEPS = 1_000;
 

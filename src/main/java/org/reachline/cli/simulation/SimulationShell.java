@@ -25,7 +25,7 @@ import org.reachline.model.language.diagnostic.Limit;
 /** Carries out a user's lines on a simulation. A line that is refused changes nothing. Not thread-safe. */
 final class SimulationShell {
     static final String HELP = """
-              NUMBER [after WAIT]        Take a listed choice, at its earliest moment unless WAIT is given.
+              NUMBER [after WAIT]        Take a listed choice.
               fire NAME... [after WAIT]  Take the step that fires these transitions.
               switch NAME [after WAIT]   Take a switch, named by itself or by its target.
               walk [N]                   Take N random steps, or 1, and stop at a finding.
@@ -36,7 +36,8 @@ final class SimulationShell {
               load FILE                  Go to the end of a trace.
               help, quit
 
-            WAIT is a time such as 350ms, a number of the model's units, or 'latest'. # starts a comment.""";
+            WAIT is a time such as 350ms, a number of the model's units, or 'latest'.
+            Without it, a step is taken as early as it can be. # starts a comment.""";
 
     /** Words end at blanks and commas, but not within brackets. */
     private static final Pattern WORD = Pattern.compile("(?:\\[[^]]*+]|[^\\s,])++");

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.InstancePaths;
+import org.reachline.model.Invariant;
 import org.reachline.model.LeftOut;
 import org.reachline.model.Model;
 import org.reachline.model.PlacesAndSteps;
@@ -77,8 +78,11 @@ final class Selection {
     ParsedModel confinedModel() {
         List<Configuration> nets = model.configurations().stream()
                 .map(net -> net.withInvariants(net.invariants().stream()
-                        .filter(invariant ->
-                                decide(invariant.name(), net.name(), () -> PlacesAndSteps.of(invariant, net)))
+                        .map(invariant -> new Invariant(
+                                invariant.name(),
+                                invariant.formula(),
+                                invariant.location(),
+                                decide(invariant.name(), net.name(), () -> PlacesAndSteps.of(invariant, net))))
                         .toList()))
                 .toList();
         List<RequiredEvent> events =

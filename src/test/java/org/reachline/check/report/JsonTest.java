@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.platform.store.Cbor;
 
 class JsonTest {
     @Test
@@ -56,5 +61,16 @@ class JsonTest {
         String withNewField = json.replace("\"wait\":3", "\"wait\":3,\"new\":1");
         assertThat(Json.write(Json.readReply(withNewField.getBytes(StandardCharsets.UTF_8), Result.class)))
                 .isEqualTo(withNewField);
+    }
+
+    @Test
+    void theNamesOfConstantsKeepTheirSpellingWhenAStoredResultIsTranscoded() throws IOException {
+        Result result = Result.Unanswered.cancelled("line", "j1").withConstants(Map.of("maxLead", 7));
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        Json.transcode(new ByteArrayInputStream(Cbor.write(result)), json);
+
+        assertThat(json.toString(UTF_8))
+                .contains("\"constants\":{\"maxLead\":7}")
+                .isEqualTo(Json.write(result));
     }
 }

@@ -196,7 +196,7 @@ final class Attempts {
     void ended(Attempt attempt, TaskEnding ending) {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
-            case TaskEnding.Interrupted _ when attempt.suspended() && attempt.evacuated -> stopKeepingTables(attempt);
+            case TaskEnding.Interrupted _ when attempt.suspended() && attempt.evacuated -> stopKeepingTables(attempt, "suspended");
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause, boolean ofFile) ->
                 broke(
@@ -285,13 +285,13 @@ final class Attempts {
     }
 
     /** Does the same, but a search's members keep their tables. If the next attempt soon follows on them, it makes only the other shards again. */
-    void stopKeepingTables(Attempt attempt) {
+    void stopKeepingTables(Attempt attempt, String how) {
         if (attempt.run.composes() || fleet.local) {
-            stop(attempt, "stopped");
+            stop(attempt, how);
             return;
         }
         attempt.run.keepTables(attempt.progress.states());
-        release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, "stopped");
+        release(attempt, attempt.seats(), LeaderOrder.InterruptAttempt::new, how);
     }
 
     /** Ends an attempt, at a checkpoint if it can take one. It gets no idle cores for half as long as it has run. */
@@ -406,7 +406,7 @@ final class Attempts {
                 attempt.run.history.interrupt();
             }
             if (kind == FailureBudget.Failure.NODE_LOST || kind == FailureBudget.Failure.INTERRUPTED) {
-                stopKeepingTables(attempt);
+                stopKeepingTables(attempt, "stopped");
             } else {
                 stop(attempt, "stopped");
             }

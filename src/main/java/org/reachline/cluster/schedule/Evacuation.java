@@ -178,7 +178,7 @@ final class Evacuation {
             attempt.evacuated = true;
             attempts.suspend(attempt);
         } else {
-            attempts.stopKeepingTables(attempt);
+            attempts.stopKeepingTables(attempt, "stopped");
         }
     }
 }

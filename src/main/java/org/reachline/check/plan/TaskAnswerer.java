@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import org.slf4j.LoggerFactory;
 import com.google.common.collect.ContiguousSet;
 import java.util.List;
 import java.util.Map;
@@ -246,7 +247,8 @@ final class TaskAnswerer {
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
     private Answer composeFrom(
             Map<Integer, KeptStates.Known> known, Optional<SavedCount> saved, byte[] bytes, Task task, PlannedRun run) {
-        Budget budget = run.beginComposing(
+        saved.ifPresent(count -> LoggerFactory.getLogger(TaskAnswerer.class).info("A composition goes on from a saved count that is {}", count.complete() ? "complete" : "partial"));
+Budget budget = run.beginComposing(
                 task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
         try {
             return compose(task, known, run, budget);

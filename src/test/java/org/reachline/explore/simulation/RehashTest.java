@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.explore.group.SearchLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -18,7 +19,7 @@ import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.testing.Models;
 
-/** A space that asks for another function at every survey, as packed states do near the end of a search. */
+/** Near the end of a search, a move costs more than it can still gain. */
 class RehashTest {
     private final Task task = Task.of(Models.parse("""
             module Counter(n) { place left = n, done  transition count : left -> done }
@@ -27,8 +28,8 @@ class RehashTest {
 
     private int surveys;
 
-    @Test
-    void aGroupThatDoesNotGrowKeepsItsFunctionOnceMostStatesAreStored() {
+    /** The space asks for another function at every survey, as packed states do near their end. */
+@Test void aGroupThatDoesNotGrowKeepsItsFunctionOnceMostStatesAreStored() {
         SearchSimulation world = new SearchSimulation(1, task, 0, 3);
         StateSpace packed = new PackedSpace(task, new PackedGraphs(task, Store.NONE), new WorkLimits(8, 256));
         StateSpace small = new SmallSpace(packed, 4, 0, false, (_, _) -> Optional.empty());
@@ -55,4 +56,25 @@ class RehashTest {
         assertThat(surveys).isGreaterThan(surveysBefore);
         assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.CHANGED_FUNCTION);
     }
+
+@Test
+void aGroupIsNotBalancedAnewWhileItsFrontierEbbs() {
+  Task grid = Task.of(Models.parse("""
+        module Counter { place left = 7, done  transition count : left -> done }
+        configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance d : Counter }
+        """));
+  for (long seed = 0; seed < 12; seed++) {
+    SearchSimulation world = new SearchSimulation(seed, grid, 0, 3);
+    world.limits = new SearchLimits(1 << 16, 1 << 16, 4, 4, 0, 1_000_000, 6, 0, Long.MAX_VALUE);
+    world.space = new SmallSpace(new PackedSpace(grid, new PackedGraphs(grid, Store.NONE), new WorkLimits(8, 256)), 4, 0, false, (_, _) -> Optional.empty());
+    world.checkpointMillis = Duration.ofDays(1).toMillis();
+    Exploration exploration = world.startCalmly(world.peers, List.of());
+    world.timeline.runUntil(() -> exploration.progress().states() > 3_850, Duration.ofHours(1));
+    world.coverage.reached.clear();
+
+    world.awaitRightOutcome(exploration);
+
+    assertThat(world.coverage.reached).as("seed %d", seed).doesNotContain(Coverage.Feature.SURVEYED);
+  }
+}
 }

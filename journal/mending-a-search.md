@@ -51,6 +51,22 @@ By induction on the time of first insertion, every state that was ever stored is
 | Refire into the shards of every owner that lacks a batch | At a fault nearly all pairs have a batch in flight, so this is a whole further search. The window replaces it. |
 | Place the copies of a checkpoint so that 20 losses of 400 spare it | Two copies cannot. With the tables kept, such a loss costs the 20 shares and one pass, whatever becomes of the checkpoint. Not changed. |
 
+## What it gains
+
+Six local nodes of one thread search the loop of pallets, and one is killed, or paused for 10 s, every 30 s. The goal was 1.5 times the calm 236 s, and **it was missed**.
+Each row is one run with the same faults, on 32 cores under a load of 35 to 100. So the rows compare only roughly with each other, and not with the calm run.
+
+| Variant | Seconds of each repair | How far it got, of 3.24e10 states |
+|---|---|---|
+| Refire only | 4, 3, 14, 12, over 30 | 2.80e10 at 300 s, and no further. Blame then confined it. |
+| And load the lost shards from the checkpoint | 5, 7, 24, 21 | 2.82e10 at 390 s |
+| And refire only what changed since; newcomers take the lost shards (kept) | 3, 4, 5, over 22, 6, 10, 7, 9, 13, 10, 16 | 2.72e10 and still advancing at 422 s, when I stopped it |
+| Deal the lost shards to all owners instead (dropped) | 2, 2, 17, 9, 23 | Stuck at 2.99e10. The later moves to newcomers took 4 to 13 s, and left no time to save. |
+
+A smaller loop, of 1.18e10 states, ended with exact counts after 147 s and four faults, by the first variant. Release 0.6.0 took 71 s for it when calm, under a lighter load.
+
+Four costs remain. One newcomer loads a fifth of all states alone. A paused process is noticed only after 8 s. A move marks whole groups as changed, so the next repair refires them all. And a checkpoint holds 2 to 5 s after it is taken.
+
 ## What the simulation found
 
 `RepairTest` loses any node, half of all batches, a second node in mid-repair and files of the checkpoint, for diagrams, zones, words and packed states. `SimulationTest` now musters after each of its faults.
@@ -67,5 +83,6 @@ The first version gave wrong counts on 4 of 96 seeds. Its owners dropped all but
   beyond all earlier attempts is cleared without a checkpoint. My first try left those losses out of the record. Three tests then failed, since a flapping node was no longer shunned, and work that ends its nodes no longer given up.
 - **Dead holders.** Each attempt waited anew for the holders of a checkpoint. The leader now says for how long each node has been away, and that counts as waiting.
 - **The rehash near the end.** An untimed search takes a new shard function only if its group grows by half, or if it stores at most 16 states for each pending one.
+  That was not enough: a move between the same owners still stopped Kanban 8 for 2 s of 13, at 97% of its states. So a group is no longer balanced anew while its frontier has lately fallen below half of its greatest width. The longest stand in six searches was then 0.6 s.
 - **A search that seemed to start anew on an overloaded machine.** By reading, a lone node spaced its checkpoints by 60 times the cost of the last. A first one that took 0.35 s thus put the second beyond 20 s. They now risk two thirds of the work at most. I did not reproduce the failure.
 - **Lending** of words between owners is gone. It had gained nothing in two trials, and lent states had no owner that could fire them again.

@@ -22,6 +22,7 @@ I had expected the rest of the count, and a little more. But the saved set does 
 A complete count is loaded as it is, and then only its edges and properties are left. To gain on every line, a save would need the finished part of each open node too. That was not built.
 
 A safety circuit of 4.8e10 states took 156 s on an overloaded machine, and 117 s from a save after 167 million units. Its 13 copies took 3.8 s each with their compression, which has since moved to another thread.
+With all its workers stopped by `TERM` every 45 s, it ended with exact counts after 222 s. Each of the four hand-overs took 3 to 6 s.
 
 ## What it does not save
 

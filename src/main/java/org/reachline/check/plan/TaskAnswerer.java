@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import org.slf4j.LoggerFactory;
 import com.google.common.collect.ContiguousSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.semantics.warning.TimeLockProof;
 import org.reachline.states.markings.MarkingDiagram;
+import org.slf4j.LoggerFactory;
 
 /** Answers a task from a stored result, else from a kept graph, else by the method of its run, and stores the answer. Thread-safe. */
 final class TaskAnswerer {
@@ -247,8 +247,11 @@ final class TaskAnswerer {
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
     private Answer composeFrom(
             Map<Integer, KeptStates.Known> known, Optional<SavedCount> saved, byte[] bytes, Task task, PlannedRun run) {
-        saved.ifPresent(count -> LoggerFactory.getLogger(TaskAnswerer.class).info("A composition goes on from a saved count that is {}", count.complete() ? "complete" : "partial"));
-Budget budget = run.beginComposing(
+        saved.ifPresent(count -> LoggerFactory.getLogger(TaskAnswerer.class)
+                .info(
+                        "A composition goes on from a saved count that is {}",
+                        count.complete() ? "complete" : "partial"));
+        Budget budget = run.beginComposing(
                 task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
         try {
             return compose(task, known, run, budget);

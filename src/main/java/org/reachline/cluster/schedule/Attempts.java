@@ -196,7 +196,8 @@ final class Attempts {
     void ended(Attempt attempt, TaskEnding ending) {
         switch (ending) {
             case TaskEnding.Answered answered -> answered(attempt, answered);
-            case TaskEnding.Interrupted _ when attempt.suspended() && attempt.evacuated -> stopKeepingTables(attempt, "suspended");
+            case TaskEnding.Interrupted _
+            when attempt.suspended() && attempt.evacuated -> stopKeepingTables(attempt, "suspended");
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause, boolean ofFile) ->
                 broke(

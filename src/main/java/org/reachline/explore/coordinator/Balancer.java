@@ -74,10 +74,10 @@ final class Balancer {
     private long wideNanos;
     private double peakPending;
     private long peakNanos;
-private long widestPending;
+    private long widestPending;
 
-/** When the frontier last had at least half of its greatest width. */
-private long fullNanos;
+    /** When the frontier last had at least half of its greatest width. */
+    private long fullNanos;
 
     private long surveyedNanos;
     private long busyNanosAtSurvey;
@@ -101,7 +101,9 @@ private long fullNanos;
         surveyedNanos = peakNanos;
         startNanos = peakNanos;
         movedNanos = peakNanos;
-        wideNanos = peakNanos; fullNanos = peakNanos; }
+        wideNanos = peakNanos;
+        fullNanos = peakNanos;
+    }
 
     WaveOrder.Assign current() {
         return current;
@@ -119,8 +121,8 @@ private long fullNanos;
         peakPending = Math.max(
                 (double) status.pendingWork(), peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
-widestPending = Math.max(widestPending, status.pendingWork());
-fullNanos = 2 * status.pendingWork() >= widestPending ? now : fullNanos;
+        widestPending = Math.max(widestPending, status.pendingWork());
+        fullNanos = 2 * status.pendingWork() >= widestPending ? now : fullNanos;
         memoryBytes = status.memoryBytes();
         storedStates = status.totalStates();
         usedNanos = busyNanos;
@@ -213,7 +215,9 @@ fullNanos = 2 * status.pendingWork() >= widestPending ? now : fullNanos;
         }
 
         return owners.size() > 1
-                && !dealsEqually() && !seemsToEnd() && waited()
+                && !dealsEqually()
+                && !seemsToEnd()
+                && waited()
                 && isOver(space.tuning().needsRounds() ? LEAST_PART_SURVEYED : LEAST_PART_UNMOVED, sinceSurveyNanos())
 
                 // Free owners keep busy with the crumbs of one that has fallen behind.
@@ -221,12 +225,16 @@ fullNanos = 2 * status.pendingWork() >= widestPending ? now : fullNanos;
     }
 
     /**
- * Whether the frontier has lately ebbed, so that a move would cost more than it could still gain. One that stays narrow for long is not ending.
- * The width of sets swings too much to tell.
- */
-private boolean seemsToEnd() { return !space.tuning().needsRounds() && fullNanos != peakNanos && !isOver(LEAST_PART_UNMOVED, peakNanos - fullNanos); }
+     * Whether the frontier has lately ebbed, so that a move would cost more than it could still gain. One that stays narrow for long is not ending.
+     * The width of sets swings too much to tell.
+     */
+    private boolean seemsToEnd() {
+        return !space.tuning().needsRounds()
+                && fullNanos != peakNanos
+                && !isOver(LEAST_PART_UNMOVED, peakNanos - fullNanos);
+    }
 
-/** Returns for which part of the time since the last survey an owner was busy. */
+    /** Returns for which part of the time since the last survey an owner was busy. */
     private double utilisation(long busyNanos) {
         return (double) (busyNanos - busyNanosAtSurvey)
                 / (sinceSurveyNanos() + 1)

@@ -34,7 +34,9 @@ final class Coverage {
         GREW,
         SHRANK,
         KEPT_GROUPS_WHOLE_ON_RESUMING,
-        SURVEYED, REBALANCED, CHANGED_FUNCTION,
+        SURVEYED,
+        REBALANCED,
+        CHANGED_FUNCTION,
         MOVED_IN_ROUNDS,
         SAVED_IN_ROUNDS,
         MOVED_FREELY,
@@ -143,7 +145,8 @@ final class Coverage {
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
         } else if (envelope.message() instanceof SearchMessage.Wave wave) {
             see(envelope, wave.order());
-            seeRepair(envelope.attempt(), wave.order()); note(Feature.SURVEYED, wave.order() instanceof WaveOrder.Survey);
+            seeRepair(envelope.attempt(), wave.order());
+            note(Feature.SURVEYED, wave.order() instanceof WaveOrder.Survey);
             seeWords(envelope.attempt(), wave.order());
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.explore.group.SearchLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.WorkLimits;
@@ -29,7 +29,8 @@ class RehashTest {
     private int surveys;
 
     /** The space asks for another function at every survey, as packed states do near their end. */
-@Test void aGroupThatDoesNotGrowKeepsItsFunctionOnceMostStatesAreStored() {
+    @Test
+    void aGroupThatDoesNotGrowKeepsItsFunctionOnceMostStatesAreStored() {
         SearchSimulation world = new SearchSimulation(1, task, 0, 3);
         StateSpace packed = new PackedSpace(task, new PackedGraphs(task, Store.NONE), new WorkLimits(8, 256));
         StateSpace small = new SmallSpace(packed, 4, 0, false, (_, _) -> Optional.empty());
@@ -57,24 +58,29 @@ class RehashTest {
         assertThat(world.coverage.reached).doesNotContain(Coverage.Feature.CHANGED_FUNCTION);
     }
 
-@Test
-void aGroupIsNotBalancedAnewWhileItsFrontierEbbs() {
-  Task grid = Task.of(Models.parse("""
+    @Test
+    void aGroupIsNotBalancedAnewWhileItsFrontierEbbs() {
+        Task grid = Task.of(Models.parse("""
         module Counter { place left = 7, done  transition count : left -> done }
         configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance d : Counter }
         """));
-  for (long seed = 0; seed < 12; seed++) {
-    SearchSimulation world = new SearchSimulation(seed, grid, 0, 3);
-    world.limits = new SearchLimits(1 << 16, 1 << 16, 4, 4, 0, 1_000_000, 6, 0, Long.MAX_VALUE);
-    world.space = new SmallSpace(new PackedSpace(grid, new PackedGraphs(grid, Store.NONE), new WorkLimits(8, 256)), 4, 0, false, (_, _) -> Optional.empty());
-    world.checkpointMillis = Duration.ofDays(1).toMillis();
-    Exploration exploration = world.startCalmly(world.peers, List.of());
-    world.timeline.runUntil(() -> exploration.progress().states() > 3_850, Duration.ofHours(1));
-    world.coverage.reached.clear();
+        for (long seed = 0; seed < 12; seed++) {
+            SearchSimulation world = new SearchSimulation(seed, grid, 0, 3);
+            world.limits = new SearchLimits(1 << 16, 1 << 16, 4, 4, 0, 1_000_000, 6, 0, Long.MAX_VALUE);
+            world.space = new SmallSpace(
+                    new PackedSpace(grid, new PackedGraphs(grid, Store.NONE), new WorkLimits(8, 256)),
+                    4,
+                    0,
+                    false,
+                    (_, _) -> Optional.empty());
+            world.checkpointMillis = Duration.ofDays(1).toMillis();
+            Exploration exploration = world.startCalmly(world.peers, List.of());
+            world.timeline.runUntil(() -> exploration.progress().states() > 3_850, Duration.ofHours(1));
+            world.coverage.reached.clear();
 
-    world.awaitRightOutcome(exploration);
+            world.awaitRightOutcome(exploration);
 
-    assertThat(world.coverage.reached).as("seed %d", seed).doesNotContain(Coverage.Feature.SURVEYED);
-  }
-}
+            assertThat(world.coverage.reached).as("seed %d", seed).doesNotContain(Coverage.Feature.SURVEYED);
+        }
+    }
 }

@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.reachline.cli.option.BlockFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -46,10 +47,13 @@ final class DiagramCommand implements Callable<Integer> {
     @Mixin
     private ConstantValues constants;
 
+    @Mixin
+    private BlockFlags blocks;
+
     @Override
     public Integer call() throws IOException {
         checkArgument(module == null || configuration == null, "give --module or --configuration, but not both");
-        Diagram diagram = ModelReader.diagram(constants.addTo(Sources.collect(modelFile)), module, configuration);
+        Diagram diagram = ModelReader.diagram(constants.addTo(blocks.collect(modelFile)), module, configuration);
         SingleOutput.write("-o", output, OutputKind.DIAGRAM, InputFiles.NONE.and(modelFile), DiagramDot.of(diagram));
         return ExitCode.CLEAN;
     }

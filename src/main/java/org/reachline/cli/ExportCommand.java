@@ -3,6 +3,7 @@ package org.reachline.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.cli.option.BlockFlags;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -63,7 +64,7 @@ final class ExportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(arity = "0..1", paramLabel = "MODEL", description = "A .tnces or .pnml file, plain or gzipped.")
+    @Parameters(arity = "0..1", paramLabel = "MODEL", description = "A .tnces, .pnml or IEC 61499 file, plain or gzipped.")
     private @Nullable Path model;
 
     @Option(names = "--job", paramLabel = "ID", description = "Export the model of this job, instead of a file.")
@@ -100,6 +101,9 @@ final class ExportCommand implements Callable<Integer> {
 
     @Mixin
     private ConstantValues constants;
+
+    @Mixin
+    private BlockFlags blocks;
 
     @Mixin
     private Venue venue;
@@ -158,7 +162,7 @@ final class ExportCommand implements Callable<Integer> {
 
     private Checked check(Path file, GraphVenue graphs, CheckOptions options) {
         try (Checks checks = graphs.open(options.keepingGraph(options.method()))) {
-            Supplier<Sources> sources = Suppliers.memoize(() -> constants.addTo(checks.collect(file)));
+            Supplier<Sources> sources = Suppliers.memoize(() -> constants.addTo(blocks.addTo(checks.collect(file, blocks.libraries()))));
             return new Checked(ProgressLine.await(err(), checks.start(file.toString(), sources)), sources);
         }
     }

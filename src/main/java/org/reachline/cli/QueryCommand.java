@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.reachline.cli.option.BlockFlags;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -48,7 +49,7 @@ final class QueryCommand implements Callable<Integer> {
             paramLabel = "[MODEL] FORMULA",
             hideParamSyntax = true,
             description =
-                    "A .tnces or .pnml file, and a CTL formula such as 'in Slow and not EF ctl.idle', a 'live' or a 'leads to'.")
+                    "A .tnces, .pnml or IEC 61499 file, and a CTL formula such as 'in Slow and not EF ctl.idle', a 'live' or a 'leads to'.")
     private List<String> arguments;
 
     @Option(names = "--job", paramLabel = "ID", description = "Ask about the model of this job, instead of a file.")
@@ -59,6 +60,9 @@ final class QueryCommand implements Callable<Integer> {
 
     @Mixin
     private ConstantValues constants;
+
+    @Mixin
+    private BlockFlags blocks;
 
     @Mixin
     private IgnoredToolData toolData;
@@ -74,7 +78,7 @@ final class QueryCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "query needs the whole graph, so it cannot --fail-fast");
         checkArgument(arguments.size() == (job == null ? 2 : 1), "give either a MODEL or --job ID, and then a FORMULA");
-        Sources model = job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job);
+        Sources model = job == null ? blocks.collect(Path.of(arguments.getFirst())) : sourcesOf(job);
         Sources sources = constants.addTo(toolData.addTo(model)).withQuery(arguments.getLast());
         model.asked()
                 .constants()

@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.reachline.cli.option.BlockFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,7 @@ final class ReplayCommand implements Callable<Integer> {
             arity = "0..2",
             paramLabel = "MODEL TRACE",
             hideParamSyntax = true,
-            description = "A .tnces or .pnml file, and a trace as --traces or simulate writes it.")
+            description = "A .tnces, .pnml or IEC 61499 file, and a trace as --traces or simulate writes it.")
     private List<Path> files = List.of();
 
     @Option(
@@ -91,6 +92,9 @@ final class ReplayCommand implements Callable<Integer> {
     private ConstantValues constants;
 
     @Mixin
+    private BlockFlags blocks;
+
+    @Mixin
     private FormulaFile formulas;
 
     @Mixin
@@ -102,7 +106,7 @@ final class ReplayCommand implements Callable<Integer> {
         checkArgument(finding == null || (job != null && files.isEmpty()), "--finding needs --job, and no TRACE");
         if (job == null) {
             return replay(
-                    constants.addTo(formulas.addTo(Sources.collect(files.getFirst()))),
+                    constants.addTo(formulas.addTo(blocks.collect(files.getFirst()))),
                     TraceInput.read(files.getLast()));
         }
         checkArgument(

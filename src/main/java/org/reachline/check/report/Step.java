@@ -1,5 +1,7 @@
 package org.reachline.check.report;
 
+import java.util.stream.Collectors;
+import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,14 +48,14 @@ public record Step(
         if (entry == null) {
             return "(start)";
         }
-        return entry.fire() == null ? "switch " + entry.switchName() : String.join(", ", entry.fire());
+        return entry.fire() == null ? "switch " + entry.switchName() : ReactionNames.shown(entry.fire()).stream().map(ReactionNames::spelled).collect(Collectors.joining(", "));
     }
 
     private static Map<String, Integer> marked(Model model, State state) {
         List<Place> places = model.configurations().get(state.configuration()).places();
         Map<String, Integer> marked = new LinkedHashMap<>();
         for (int place = 0; place < places.size(); place++) {
-            if (state.marking()[place] > 0) {
+            if (state.marking()[place] > 0 && !ReactionNames.isGenerated(places.get(place).name())) {
                 marked.put(places.get(place).name(), state.marking()[place]);
             }
         }

@@ -1,5 +1,7 @@
 package org.reachline.check.report;
 
+import java.util.Optional;
+import org.reachline.model.ReactionNames;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
 import java.io.IOException;
@@ -108,7 +110,7 @@ public final class Timeline {
             activity.apply(name).tokens().put(name.local(), change.after());
         }
         if (step.entry() != null && step.entry().fire() != null) {
-            step.entry().fire().stream()
+            ReactionNames.shown(step.entry().fire()).stream()
                     .map(owners::split)
                     .forEach(name -> activity.apply(name).fired().add(name.local()));
         }
@@ -125,6 +127,10 @@ public final class Timeline {
         record Name(String module, String local) {}
 
         Name split(String name) {
+            Optional<ReactionNames.Told> told = ReactionNames.told(name);
+            if (told.isPresent()) {
+                return new Name(told.get().instance(), told.get().story());
+            }
             Instance first = model.configurations().stream()
                     .flatMap(configuration -> configuration.instances().stream())
                     .findFirst()

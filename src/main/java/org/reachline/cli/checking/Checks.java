@@ -1,5 +1,6 @@
 package org.reachline.cli.checking;
 
+import java.util.List;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.reachline.model.language.Sources;
@@ -10,7 +11,7 @@ public interface Checks extends AutoCloseable {
     Ticket start(String name, Supplier<Sources> files);
 
     /** Reads a model's files as these checks need them. */
-    Sources collect(Path model);
+    Sources collect(Path model, List<Path> libraries);
 
     @Override
     void close();

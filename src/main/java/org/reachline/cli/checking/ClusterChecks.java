@@ -1,5 +1,6 @@
 package org.reachline.cli.checking;
 
+import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
@@ -44,8 +45,8 @@ final class ClusterChecks implements Checks {
     }
 
     @Override
-    public Sources collect(Path model) {
-        return Sources.collectUpToFault(model);
+    public Sources collect(Path model, List<Path> libraries) {
+        return Sources.collectUpToFault(model, libraries);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.reachline.cli.checking;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.nio.file.Path;
@@ -124,8 +125,8 @@ final class LocalChecks implements Checks {
     }
 
     @Override
-    public Sources collect(Path model) {
-        return Sources.collect(model);
+    public Sources collect(Path model, List<Path> libraries) {
+        return Sources.collect(model, libraries);
     }
 
     @Override

@@ -2,6 +2,8 @@ package org.reachline.cli.checking;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.function.BiFunction;
+import org.reachline.cli.option.BlockFlags;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -33,7 +35,7 @@ public final class Revisions {
             arity = "1..*",
             paramLabel = "MODEL",
             converter = PathConverter.OfModels.class,
-            description = "A .tnces or .pnml file, plain or gzipped, or a folder of them.")
+            description = "A .tnces or .pnml file, plain or gzipped, a folder of them, or an .fbt, .sub or .sys file.")
     private List<Path> models;
 
     @Option(
@@ -68,13 +70,16 @@ public final class Revisions {
     @Mixin
     private FormulaFile formulas;
 
+    @Mixin
+    private BlockFlags blocks;
+
     /** Returns a model's files together with those that every model is to have. */
     private Sources complete(Sources model, Map<String, String> values) {
         Sources asked = accepted.isEmpty() && only.isEmpty()
                 ? model
                 : model.asking(model.asked().accepting(accepted).confinedTo(only));
         return ignoredTools.addTo(
-                knownByName.addTo(formulas.addTo(asked)).withConstants(ConstantValues.inUnitsOf(model, values)));
+                knownByName.addTo(formulas.addTo(blocks.addTo(asked))).withConstants(ConstantValues.inUnitsOf(model, values)));
     }
 
     /** Whether each model is checked under several values of its constants. */
@@ -87,7 +92,8 @@ public final class Revisions {
     }
 
     /** Returns what is to be checked of some models, in order. */
-    public List<Variant> variants(List<Path> files, Function<Path, Sources> reader) {
+    public List<Variant> variants(List<Path> files, BiFunction<Path, List<Path>, Sources> collector) {
+        Function<Path, Sources> reader = file -> collector.apply(file, blocks.libraries());
         Map<String, String> values = constants.values();
         return sweeps()
                 ? files.stream()
@@ -120,6 +126,7 @@ public final class Revisions {
     public List<Path> files(PrintWriter err) throws IOException {
         // A malformed value is told once, and not for each model.
         var _ = constants.values();
+        var _ = blocks.libraries();
         var _ = Questions.NONE.confinedTo(only);
         return ModelFiles.of(models, constants, err);
     }
@@ -133,7 +140,7 @@ public final class Revisions {
         }
         checkArgument(only.isEmpty(), "--against needs every requirement of both models, so it refuses --only");
         checkArgument(!sweeps(), "--against takes one value for each constant of --set");
-        Sources files = Sources.collect(against);
+        Sources files = Sources.collect(against, blocks.libraries());
         Sources old = OldModel.askedLike(complete(files, constants.values()), files);
         var _ = ModelReader.parse(old);
         return old;

@@ -3,6 +3,7 @@ package org.reachline.cli.simulation;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.reachline.cli.option.BlockFlags;
 import com.google.common.base.CharMatcher;
 import java.io.Console;
 import java.io.IOException;
@@ -79,6 +80,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Mixin
     private ConstantValues constants;
 
+    @Mixin
+    private BlockFlags blocks;
+
     @Override
     public Integer call() throws IOException {
         checkArgument(
@@ -86,7 +90,7 @@ public final class SimulateCommand implements Callable<Integer> {
                 "--steps is at most %s",
                 Wording.number(SimulatedRun.MOST_STEPS));
         InputFiles inputs = InputFiles.NONE.and(modelFile).and(script);
-        SimulatedRun run = new SimulatedRun(ModelReader.parse(constants.addTo(Sources.collect(modelFile))));
+        SimulatedRun run = new SimulatedRun(ModelReader.parse(constants.addTo(blocks.collect(modelFile))));
         TraceFolder folder = traces == null ? null : TraceFolder.open(traces, inputs);
         SimulationView view = new SimulationView(run, spec.commandLine().getOut());
         long chosenSeed = Objects.requireNonNullElse(seed, 1L);

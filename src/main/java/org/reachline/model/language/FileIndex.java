@@ -29,6 +29,10 @@ final class FileIndex {
                         link -> ImportPaths.composed(link.getKey()), Map.Entry::getValue, (first, _) -> first));
     }
 
+    Sources sources() {
+        return sources;
+    }
+
     SourceFile main() {
         return find(sources.main())
                 .orElseThrow(() -> new ModelException(sources.main(), "the main file is not among the model's files"));

@@ -1,5 +1,8 @@
 package org.reachline.model.language;
 
+import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -29,20 +32,28 @@ final class ImportWalk {
         this.parser = parser;
     }
 
-    void walk(SourceFile main, Consumer<Statement> visitor) {
-        Set<String> visited = new HashSet<>(Set.of(main.name()));
+    /** An imported file of IEC 61499 has no statements. It goes to the other visitor, with the options of its import. */
+    void walk(SourceFile main, Consumer<Statement> visitor, BiConsumer<SourceFile, List<String>> controllers) {
+        Map<String, List<String>> visited = new HashMap<>(Map.of(main.name(), List.of()));
         Deque<Statement> pending = new ArrayDeque<>(parse(main));
         while (!pending.isEmpty()) {
             Statement statement = pending.pop();
             visitor.accept(statement);
-            if (statement instanceof Statement.Import(Name path)) {
+            if (statement instanceof Statement.Import(Name path, List<String> options)) {
                 SourceFile file = importer.open(path);
-                if (visited.add(file.name())) {
-                    Limit.FILES.check(visited.size(), path.location());
-                    if (file.isXml()) {
-                        throw path.error(
-                                "cannot import " + path + ": it is XML, and only .tnces files can be imported");
+                List<String> earlier = visited.putIfAbsent(file.name(), options);
+                Limit.FILES.check(visited.size(), path.location());
+                if (earlier != null) {
+                    if (!earlier.equals(options)) {
+                        throw path.error(path + " has been imported before, with other options");
                     }
+                } else if (file.isFunctionBlock()) {
+                    controllers.accept(file, options);
+                } else if (file.isXml()) {
+                    throw path.error("cannot import " + path + ": it is XML, and only .tnces files can be imported, and those of IEC 61499");
+                } else if (!options.isEmpty()) {
+                    throw path.error("only a file of IEC 61499 is imported with options");
+                } else {
                     parse(file).reversed().forEach(pending::push);
                 }
             }

@@ -24,7 +24,7 @@ final class KnownImports {
             .<ByteBuffer, List<Name>>weigher((text, paths) -> text.capacity() + BYTES_PER_IMPORT * (1 + paths.size()))
             .build();
 
-    /** Returns a file's imports and none of its other statements. Throws what parsing it throws, if it may have any. */
+    /** Returns a file's imports without their options, and none of its other statements. Throws what parsing it throws, if it may have any. */
     List<Statement> of(String file, byte[] text) {
         if (!new String(text, StandardCharsets.ISO_8859_1).contains("import")) {
             return List.of();
@@ -33,7 +33,7 @@ final class KnownImports {
         if (paths == null) {
             paths = FileParser.parse(file, text).stream()
                     .flatMap(statement ->
-                            statement instanceof Statement.Import(Name path) ? Stream.of(path) : Stream.empty())
+                            statement instanceof Statement.Import(Name path, _) ? Stream.of(path) : Stream.empty())
                     .toList();
             byText.put(ByteBuffer.wrap(text), paths);
         }
@@ -42,6 +42,6 @@ final class KnownImports {
 
     private static Statement importIn(String file, Name path) {
         Location place = path.location();
-        return new Statement.Import(new Name(path.text(), new Location(file, place.line(), place.column())));
+        return new Statement.Import(new Name(path.text(), new Location(file, place.line(), place.column())), List.of());
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.model.language;
 
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +34,7 @@ import org.reachline.model.language.text.ModelBuilder;
 import org.reachline.model.language.text.PropertyResolver;
 
 /**
- * Reads {@code .tnces} and PNML models, plain or gzipped. Whatever the bytes, the result is a model that obeys every
+ * Reads {@code .tnces}, PNML and IEC 61499 models, plain or gzipped. Whatever the bytes, the result is a model that obeys every
  * rule of the language, or a {@link ModelException}. Thread-safe.
  */
 public final class ModelReader {
@@ -68,7 +69,12 @@ public final class ModelReader {
         Questions questions = sources.asked();
         String query = questions.query();
         String formulas = questions.formulas();
-        if (!main.isXml()) {
+        if (!questions.blockOptions().isEmpty() && !main.isFunctionBlock()) {
+            throw new ModelException(
+                    main.name(),
+                    "this is no file of IEC 61499; give an imported one its options as in: import \"X.fbt\" with range \"CV=0..10\"");
+        }
+        if (!main.isNet()) {
             if (formulas != null) {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
@@ -127,7 +133,7 @@ public final class ModelReader {
 
     /** Whether these files, which must have been read before, are read as a PNML net. */
     public static boolean isNet(Sources sources) {
-        return new FileIndex(sources).main().isXml();
+        return new FileIndex(sources).main().isNet();
     }
 
     /** Whether a regular file starts like a PNML net, plain or gzipped. */
@@ -140,7 +146,7 @@ public final class ModelReader {
     public static Definitions definitions(Sources sources) {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
-        return main.isXml()
+        return main.isNet()
                 ? Definitions.ofNet(
                         readPnml(main, sources.asked()).model().configurations().getFirst())
                 : Definitions.of(
@@ -171,7 +177,7 @@ public final class ModelReader {
     /** Returns the names of the constants that a model's files declare. */
     public static Set<String> constantNames(Sources sources) {
         FileIndex files = new FileIndex(sources);
-        return files.main().isXml()
+        return files.main().isNet()
                 ? Set.of()
                 : new ExpandedText(
                                 statements(files, files.main()), sources.asked().constants())
@@ -181,12 +187,19 @@ public final class ModelReader {
     /** Returns the unit that a model's files declare, if any. */
     public static @Nullable ClockUnit unit(Sources sources) {
         FileIndex files = new FileIndex(sources);
-        return files.main().isXml() ? null : new ExpandedText(statements(files, files.main()), Map.of()).unit();
+        return files.main().isNet() ? null : new ExpandedText(statements(files, files.main()), Map.of()).unit();
     }
 
     private static List<Statement> statements(FileIndex files, SourceFile main) {
+        BlockFiles blocks = new BlockFiles(files);
+        if (main.isFunctionBlock()) {
+            return blocks.asModel(main);
+        }
         List<Statement> statements = new ArrayList<>();
-        new ImportWalk(files::imported, FileParser::parse).walk(main, statements::add);
+        Map<SourceFile, List<String>> controllers = new LinkedHashMap<>();
+        new ImportWalk(files::imported, FileParser::parse).walk(main, statements::add, controllers::put);
+        ClockUnit unit = controllers.isEmpty() ? null : new ExpandedText(statements, Map.of()).unit();
+        controllers.forEach((file, options) -> statements.addAll(blocks.asModule(file, options, unit)));
         return statements;
     }
 

@@ -2,6 +2,7 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +18,12 @@ public final class OldModel {
     }
 
     /**
-     * Gives it the revision's formulas, ignored tools and those constants that it has. Its own questions come first. May throw
+     * Gives it the revision's formulas, ignored tools, options for function blocks and those constants that it has. Its own questions come first. May throw
      * {@link org.reachline.model.language.diagnostic.ModelException} if it is invalid.
      */
     public static Sources askedLike(Sources revision, Sources old) {
         return withKnownConstants(withFormulas(revision, old), revision.asked().constants())
+                .withBlockOptions(old.asked().blockOptions().isEmpty() ? revision.asked().blockOptions() : List.of())
                 .ignoringToolData(Stream.of(old, revision)
                         .flatMap(model -> model.asked().ignoreToolData().stream())
                         .distinct()

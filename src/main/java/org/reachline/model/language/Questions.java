@@ -2,6 +2,7 @@ package org.reachline.model.language;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.reachline.model.language.iec.files.BlockOptions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.text.Normalizer;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param only the configurations, instances and requirements to which the check is confined, sorted; empty for all
  * @param constants values that replace those of the model's constants. They are sorted, since a job's identity has them.
  * @param ignoreToolData the tools whose unknown data in a PNML net is taken for layout
+ * @param blockOptions the lines of {@link BlockOptions}, for a model that is a file of IEC 61499
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Questions(
@@ -31,8 +33,9 @@ public record Questions(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> accept,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoreToolData,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> only) {
-    public static final Questions NONE = new Questions(null, null, false, List.of(), Map.of(), List.of(), List.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> only,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> blockOptions) {
+    public static final Questions NONE = new Questions(null, null, false, List.of(), Map.of(), List.of(), List.of(), List.of());
 
     public Questions(
             @Nullable String formulas,
@@ -41,7 +44,8 @@ public record Questions(
             @Nullable List<String> accept,
             @Nullable Map<String, Integer> constants,
             @Nullable List<String> ignoreToolData,
-            @Nullable List<String> only) {
+            @Nullable List<String> only,
+@Nullable List<String> blockOptions) {
         this.formulas = formulas;
         this.query = query;
         this.knownByName = knownByName;
@@ -49,6 +53,7 @@ public record Questions(
         this.only = sortedNames(only, "--only needs a name");
         checkArgument(query == null || this.only.isEmpty(), "a query cannot be confined by 'only'");
         this.ignoreToolData = ignoreToolData == null ? List.of() : List.copyOf(ignoreToolData);
+        this.blockOptions = blockOptions == null ? List.of() : new BlockOptions(blockOptions).lines();
         SortedMap<String, Integer> sorted = new TreeMap<>();
         if (constants != null) {
             constants.forEach((name, value) -> {
@@ -74,33 +79,37 @@ public record Questions(
     }
 
     public Questions confinedTo(List<String> names) {
-        return new Questions(formulas, query, knownByName, accept, constants, ignoreToolData, names);
+        return new Questions(formulas, query, knownByName, accept, constants, ignoreToolData, names, blockOptions);
     }
 
     Questions withFormulas(String file) {
-        return new Questions(file, query, knownByName, accept, constants, ignoreToolData, only);
+        return new Questions(file, query, knownByName, accept, constants, ignoreToolData, only, blockOptions);
     }
 
     public Questions withKnownByName() {
-        return new Questions(formulas, query, true, accept, constants, ignoreToolData, only);
+        return new Questions(formulas, query, true, accept, constants, ignoreToolData, only, blockOptions);
     }
 
     public Questions accepting(List<String> names) {
-        return new Questions(formulas, query, knownByName, names, constants, ignoreToolData, only);
+        return new Questions(formulas, query, knownByName, names, constants, ignoreToolData, only, blockOptions);
+    }
+
+    Questions withBlockOptions(List<String> lines) {
+        return new Questions(formulas, query, knownByName, accept, constants, ignoreToolData, only, lines);
     }
 
     /** The tools are added to any that are ignored already. */
     Questions ignoring(List<String> tools) {
         List<String> all =
                 Stream.concat(ignoreToolData.stream(), tools.stream()).toList();
-        return new Questions(formulas, query, knownByName, accept, constants, all, only);
+        return new Questions(formulas, query, knownByName, accept, constants, all, only, blockOptions);
     }
 
     /** The values replace any that were set for the same constants. */
     Questions withConstants(Map<String, Integer> values) {
         Map<String, Integer> all = new TreeMap<>(constants);
-        all.putAll(new Questions(null, null, false, List.of(), values, null, null).constants);
-        return new Questions(formulas, query, knownByName, accept, all, ignoreToolData, only);
+        all.putAll(new Questions(null, null, false, List.of(), values, null, null, null).constants);
+        return new Questions(formulas, query, knownByName, accept, all, ignoreToolData, only, blockOptions);
     }
 
     /** Returns a name in the form that it has in a model's text. */

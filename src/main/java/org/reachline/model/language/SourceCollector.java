@@ -2,6 +2,7 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
@@ -44,6 +45,12 @@ final class SourceCollector {
     private final Queue<Visit> laterVisits = new ArrayDeque<>();
     private final LimitedTotal storedBytes = new LimitedTotal(Limit.STORED_BYTES);
 
+    private final List<Path> libraries;
+
+    SourceCollector(List<Path> libraries) {
+        this.libraries = libraries;
+    }
+
     Sources collect(Path path) {
         SourceFile main = loadMain(path);
         loadImports(main);
@@ -74,12 +81,18 @@ final class SourceCollector {
 
     private void loadImports(SourceFile main) {
         if (!main.isXml()) {
-            new ImportWalk(this::open, IMPORTS::of).walk(main, _ -> {});
+            new ImportWalk(this::open, IMPORTS::of).walk(main, _ -> {}, (block, _) -> loadTypes(block));
+        } else if (main.isFunctionBlock()) {
+            loadTypes(main);
         }
         while (!laterVisits.isEmpty()) {
             Visit visit = laterVisits.remove();
             importsByName.get(visit.name()).forEach(imported -> requireSameMeaning(imported, visit));
         }
+    }
+
+    private void loadTypes(SourceFile controller) {
+        new BlockCollector(controller, libraries, path -> load(path, ImportPaths.resolve("", path.toString())), links).collect();
     }
 
     private SourceFile open(Name imported) {

@@ -1,5 +1,7 @@
 package org.reachline.model.language;
 
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.iec.files.XmlNode;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Shorts;
 import java.io.ByteArrayInputStream;
@@ -28,6 +30,27 @@ record SourceFile(String name, byte[] stored) {
 
     /** Needs only the first {@link #PROLOGUE_BYTES} of what is stored, and takes damaged gzip data as far as it goes. */
     boolean startsLikeNet() {
+        return rootElement().equals("pnml");
+    }
+
+    /** Whether it is a file of IEC 61499. */
+    boolean isFunctionBlock() {
+        return isXml() && XmlNode.ROOTS.contains(rootElement());
+    }
+
+    /** Any other XML is read as PNML, whose reader says what is wrong with it. */
+    boolean isNet() {
+        return isXml() && !isFunctionBlock();
+    }
+
+    /** Reads a file of IEC 61499. */
+    XmlNode blockXml() {
+        Limit.BLOCK_BYTES.check(length(Limit.BLOCK_BYTES.maximum() + 1L), name);
+        return read(content -> XmlNode.read(name, content));
+    }
+
+    /** Returns "" if it has none. */
+    private String rootElement() {
         ByteArrayOutputStream start = new ByteArrayOutputStream();
         try {
             var _ = read(content -> ByteStreams.copy(ByteStreams.limit(content, PROLOGUE_BYTES), start));
@@ -35,13 +58,14 @@ record SourceFile(String name, byte[] stored) {
             // Reading the net reports the damage.
         }
         String text = start.toString(StandardCharsets.ISO_8859_1);
-        return XML_START.matcher(text).lookingAt()
-                && MARKUP.matcher(text.replace("\0", ""))
+        if (!XML_START.matcher(text).lookingAt()) {
+return "";
+}
+return MARKUP.matcher(text.replace("\0", ""))
                         .results()
                         .map(markup -> markup.group("element"))
                         .filter(Objects::nonNull)
-                        .limit(1)
-                        .anyMatch("pnml"::equals);
+                        .findFirst().orElse("");
     }
 
     boolean isXml() {

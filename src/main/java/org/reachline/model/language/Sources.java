@@ -80,7 +80,7 @@ public record Sources(
                 links,
                 null,
                 new Questions(
-                        null, formula, false, List.of(), asked().constants(), asked().ignoreToolData(), List.of()));
+                        null, formula, false, List.of(), asked().constants(), asked().ignoreToolData(), List.of(), asked().blockOptions()));
     }
 
     /** Returns the same model with other values for some constants. */
@@ -91,6 +91,11 @@ public record Sources(
     /** Returns the same net, with the unknown data of some tools taken for layout. */
     public Sources ignoringToolData(List<String> tools) {
         return tools.isEmpty() ? this : asking(asked().ignoring(tools));
+    }
+
+    /** Returns the same controller, read with these options unless there are none. */
+    public Sources withBlockOptions(List<String> lines) {
+        return lines.isEmpty() ? this : asking(asked().withBlockOptions(lines));
     }
 
     public Questions asked() {
@@ -115,12 +120,22 @@ public record Sources(
      * ModelException} only if the main file cannot be read.
      */
     public static Sources collectUpToFault(Path main) {
-        return new SourceCollector().collectUpToFault(main);
+        return collectUpToFault(main, List.of());
+    }
+
+    /** The libraries are folders with types of IEC 61499. */
+    public static Sources collectUpToFault(Path main, List<Path> libraries) {
+        return new SourceCollector(libraries).collectUpToFault(main);
     }
 
     /** Reads a file and all that it imports. Throws {@link ModelException} if one cannot be found or read. */
     public static Sources collect(Path main) {
-        return new SourceCollector().collect(main);
+        return collect(main, List.of());
+    }
+
+    /** The libraries are folders with types of IEC 61499. */
+    public static Sources collect(Path main, List<Path> libraries) {
+        return new SourceCollector(libraries).collect(main);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.reachline.semantics.warning;
 
+import org.reachline.model.ReactionNames;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -202,7 +203,9 @@ public final class Warnings {
         return new Warning(
                 Kind.NEVER_FIRES,
                 declaration,
-                "transition " + paths.getFirst() + " never fires" + others,
+                ReactionNames.unused(paths.getFirst())
+ .map(first -> first + (paths.size() == 1 ? "" : " (and the same for " + (paths.size() - 1) + " more of its type)"))
+ .orElse("transition " + paths.getFirst() + " never fires" + others),
                 paths.stream().map(path -> new Subject(path, null)).toList());
     }
 

@@ -3,12 +3,13 @@ import { element } from "./dom.js";
 
 // A verdict under these options may not be that of the model as written, so they go wherever the model is named.
 export function givenOptions(job) {
-  const { constants = {}, formulas, known_by_name, ignore_tool_data = [], only = [] } = job?.questions ?? {};
+  const { constants = {}, formulas, known_by_name, ignore_tool_data = [], only = [], block_options = [] } = job?.questions ?? {};
   return [
     ...Object.entries(constants).map(([name, value]) => `--set ${name}=${value}`),
     ...only.map((name) => `--only ${name}`),
     ...(formulas ? [`--formulas ${formulas}`] : []),
     ...ignore_tool_data.map((tool) => `--ignore-tool-data ${tool}`),
+    ...block_options.map((line) => `--${line}`),
     ...(known_by_name ? ["--known-by-name"] : []),
   ];
 }

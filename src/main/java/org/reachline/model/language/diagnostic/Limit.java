@@ -9,6 +9,7 @@ public enum Limit {
     STORED_BYTES(64 << 20, "bytes in the files of one model"),
     TEXT_BYTES(8 << 20, "bytes of .tnces text in one model"),
     XML_BYTES(256 << 20, "bytes of unpacked PNML"),
+    BLOCK_BYTES(32 << 20, "bytes in one unpacked file of IEC 61499"),
     XML_NODE(1 << 20, "characters of labels in one PNML place, transition or arc, or of one note in a formula file"),
     NAME_LENGTH(1_000, "characters in a name, number or string"),
     NESTING(100, "levels of nesting"),

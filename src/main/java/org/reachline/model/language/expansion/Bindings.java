@@ -1,5 +1,6 @@
 package org.reachline.model.language.expansion;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,18 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
         return site.model.configurations.matching(name).stream()
                 .map(configuration -> new Name(configuration, name.location()))
                 .toList();
+    }
+
+    @Override
+    public Reference member(Reference path) {
+        List<Name> parts = path.parts();
+        for (int first = 1; first < parts.size() - 1 && !site.model.dottedNames.isEmpty(); first++) {
+            Reference rest = new Reference(parts.subList(first, parts.size()));
+            if (site.model.dottedNames.contains(rest.text())) {
+                return new Reference(Stream.concat(parts.stream().limit(first), Stream.of(new Name(rest.text(), rest.location()))).toList());
+            }
+        }
+        return path;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.reachline.model.language.expansion;
 
+import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ public final class ExpandedText {
 
     /** The named conditions of the top level, by their name without indices. */
     final ListMultimap<String, Statement.Condition> conditions = ArrayListMultimap.create();
+
+    /** The members of imported function blocks that a formula writes as paths. */
+    final Set<String> dottedNames = new HashSet<>();
 
     /** Where the top level's own lines are read. */
     final Site top;
@@ -60,6 +64,7 @@ public final class ExpandedText {
             case Statement.Condition condition ->
                 conditions.put(condition.name().array().text(), condition);
             case Statement.ModuleType module -> modules.declare(module);
+            case Statement.DottedNames(Set<String> names) -> dottedNames.addAll(names);
             case Statement.ImportStandard _ -> modules.importStandard();
             case Statement.Import _,
                     Statement.Configuration _,

@@ -1,5 +1,6 @@
 package org.reachline.model.language.pnml;
 
+import org.reachline.model.language.xml.XmlInput;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import com.google.common.base.CharMatcher;
@@ -27,9 +28,6 @@ import org.reachline.platform.concurrent.Interruption;
  * Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe.
  */
 final class XmlCursor {
-    private static final int MOST_CHARACTERS_IN_A_TEXT = 1 << 20;
-    private static final XMLInputFactory FACTORY = factory();
-
     private final String file;
     private final XMLStreamReader reader;
     private @Nullable Watcher watcher;
@@ -55,38 +53,14 @@ final class XmlCursor {
         void leave();
     }
 
-    private XmlCursor(String file, InputStream content) throws XMLStreamException {
+    private XmlCursor(String file, XMLStreamReader reader) {
         this.file = file;
-        this.reader = FACTORY.createXMLStreamReader(content);
+        this.reader = reader;
     }
 
     /** Throws {@link ModelException} if the content is no XML. */
     static <T> T read(String file, InputStream content, DocumentReader<T> document) {
-        try {
-            return document.read(new XmlCursor(file, content));
-        } catch (XMLStreamException e) {
-            String cause = "cannot read the XML: "
-                    + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-            throw e.getLocation() == null
-                    ? new ModelException(file, cause)
-                    : new ModelException(
-                            new Location(
-                                    file,
-                                    e.getLocation().getLineNumber(),
-                                    e.getLocation().getColumnNumber()),
-                            cause);
-        }
-    }
-
-    private static XMLInputFactory factory() {
-        XMLInputFactory factory = new WstxInputFactory();
-        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
-        factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
-        factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
-        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, Limit.NESTING.maximum());
-        factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, MOST_CHARACTERS_IN_A_TEXT);
-        return factory;
+        return XmlInput.read(file, content, reader -> document.read(new XmlCursor(file, reader)));
     }
 
     void watchWith(Watcher all) {
@@ -118,7 +92,7 @@ final class XmlCursor {
                         text.append(reader.getText());
                     }
                 }
-                case XMLStreamConstants.DTD -> refuseDefaults(reader.getText());
+                case XMLStreamConstants.DTD -> XmlInput.refuseDefaults(reader.getText(), location());
                 default -> {} // Comments and processing instructions mean nothing.
             }
         }
@@ -140,18 +114,6 @@ final class XmlCursor {
             }
         }
         return event;
-    }
-
-    /** A default is quoted in an attribute list, or comes from a parameter entity. */
-    private void refuseDefaults(String declarations) {
-        for (String declaration : Splitter.on("<!").split(declarations)) {
-            if ((declaration.startsWith("ATTLIST") && CharMatcher.anyOf("\"'").matchesAnyOf(declaration))
-                    || (declaration.startsWith("ENTITY") && declaration.contains("%"))) {
-                throw new ModelException(
-                        location(),
-                        "an attribute's default in a DTD is not supported; write the attribute on each element");
-            }
-        }
     }
 
     /** Returns the name of the element just entered. */
@@ -303,7 +265,6 @@ final class XmlCursor {
     }
 
     Location location() {
-        javax.xml.stream.Location place = reader.getLocation();
-        return new Location(file, place.getLineNumber(), place.getColumnNumber());
+        return XmlInput.location(file, reader.getLocation());
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.syntax;
 
+import org.reachline.model.language.iec.files.BlockOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -85,7 +86,7 @@ public final class FileParser {
     private Statement statement(Name keyword) {
         return switch (keyword.text()) {
             case "import" ->
-                tokens.accept("standard") ? new Statement.ImportStandard() : new Statement.Import(tokens.string());
+                tokens.accept("standard") ? new Statement.ImportStandard() : new Statement.Import(tokens.string(), importOptions());
             case "module" -> MemberParser.module(tokens);
             case "configuration" -> MemberParser.configuration(tokens);
             case "switch" -> change(false);
@@ -112,6 +113,13 @@ public final class FileParser {
                         names.indexed().map(value -> new Declaration.Setting(keyword, value)),
                         keyword.text().equals("initial"));
         };
+    }
+
+    private List<String> importOptions() {
+        List<String> words = Stream.of(BlockOptions.Kind.values()).map(BlockOptions.Kind::word).toList();
+        return tokens.accept("with")
+                ? tokens.separated(",", () -> tokens.expect(words) + " " + tokens.string().text())
+                : List.of();
     }
 
     private static Statement plain(Template<? extends Declaration> line, boolean needsConfiguration) {

@@ -45,7 +45,8 @@ record NameParser(Tokens tokens) {
     }
 
     Template<Reference> path() {
-        return Template.<Name>list(tokens.separated(".", this::indexed)).map(Reference::new);
+        Template<List<Name>> parts = Template.list(tokens.separated(".", this::indexed));
+        return scope -> scope.member(new Reference(parts.in(scope)));
     }
 
     /** Reads a name whose brackets may hold ranges. */

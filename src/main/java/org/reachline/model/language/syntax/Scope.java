@@ -34,6 +34,9 @@ public interface Scope {
     /** Returns the configurations that have a mode's value. Any other name stands for itself. */
     List<Name> configurations(Name name);
 
+    /** Joins the last names of a path into one, if that is the name of a member of an imported function block. */
+    Reference member(Reference path);
+
     /** Charges so many words and signs to {@link Limit#EXPANSION}. */
     void spend(long tokens, Location location);
 }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.syntax;
 
+import java.util.Set;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +8,11 @@ import org.reachline.model.ClockUnit;
 
 /** What stands at the top level of a file, before it is written out as {@link Declaration}s. Lengths are in tokens. */
 public sealed interface Statement {
-    /** Reads another file, given relative to this one. */
-    record Import(Name path) implements Statement {}
+    /** Reads another file, given relative to this one. Each option, for a function block, is a word, a space and a value. */
+    record Import(Name path, List<String> options) implements Statement {}
+
+    /** The members of an imported function block whose names have dots, such as {@code door.ECC.Open}. */
+    record DottedNames(Set<String> names) implements Statement {}
 
     /** {@code import standard} */
     record ImportStandard() implements Statement {}

@@ -2,6 +2,7 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.model.ReactionNames;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -161,6 +162,7 @@ public final class ModelBuilder {
                 requireNonNull(waiver.configuration()).text())));
         if (findingRules().denied().contains(Allowance.NEVER_FIRES)) {
             mayNeverFire.stream()
+.filter(transition -> !ReactionNames.isGenerated(transition.path()))
                     .map(transition -> "allow never_fires for " + transition.path())
                     .distinct()
                     .sorted()

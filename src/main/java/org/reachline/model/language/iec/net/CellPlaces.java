@@ -1,0 +1,148 @@
+package org.reachline.model.language.iec.net;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.reachline.model.language.iec.network.Ecc;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+
+/**
+ * The places that hold a controller's cells. A BOOL or a natural number is the tokens of one place, so that a formula can compare
+ * it. Any other cell has a place for each value. A write that does not know the old value, and a copy, are left to forced
+ * transitions. Not thread-safe.
+ */
+final class CellPlaces {
+    private static final int MOST_TOKENS = 65_535;
+
+    /**
+     * The tokens that mean one value.
+     *
+     * @param isHighest whether the place never has more
+     */
+    record Holding(Name place, long tokens, boolean isHighest) {}
+
+    private record Copy(Cell source, Cell target) {}
+
+    private final NetMembers net;
+    private final Map<Cell, List<Value>> values;
+    private final Map<Cell, Map<Value, Holding>> holdings = new HashMap<>();
+
+    /** The transitions that need a cell emptied, or filled from another. */
+    private final SetMultimap<Cell, Name> clearing = LinkedHashMultimap.create();
+
+    private final SetMultimap<Copy, Name> copying = LinkedHashMultimap.create();
+
+    CellPlaces(NetMembers net, Map<Cell, List<Value>> values, Map<Cell, Ecc> charts) {
+        this.net = net;
+        this.values = values;
+        values.forEach((cell, held) -> holdings.put(cell, declare(cell, held, charts)));
+    }
+
+    private Map<Value, Holding> declare(Cell cell, List<Value> held, Map<Cell, Ecc> charts) {
+        Map<Value, Holding> places = new HashMap<>();
+        boolean isNumber = cell.kind == Cell.Kind.VARIABLE || cell.kind == Cell.Kind.CONNECTION;
+        if (isNumber && held.stream().allMatch(value -> value instanceof Value.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
+            Name place = net.place(cell.kind == Cell.Kind.VARIABLE ? net.name(cell.name, cell.location) : net.auxiliary(), number(cell.initial));
+            long highest = held.stream().mapToLong(CellPlaces::number).max().orElseThrow();
+            held.forEach(value -> places.put(value, new Holding(place, number(value), number(value) == highest)));
+            return places;
+        }
+        for (Value value : held) {
+            Name name = switch (cell.kind) {
+                case STATE -> {
+                    Ecc.EccState state = requireNonNull(charts.get(cell)).states().get((int) number(value));
+                    yield net.name(cell.name + "." + state.name(), state.location());
+                }
+                case TIMER -> value.equals(Value.ZERO)
+                        ? net.auxiliary()
+                        : net.name((cell.name.isEmpty() ? "" : cell.name + ".") + "running" + (held.size() > 2 ? "_" + cell.type.spell(value) : ""), cell.location);
+                case VARIABLE -> net.name(cell.name + "=" + cell.type.spell(value), cell.location);
+                default -> net.auxiliary();
+            };
+            places.put(value, new Holding(net.place(name, value.equals(cell.initial) ? 1 : 0), 1, true));
+        }
+        return places;
+    }
+
+    static long number(Value known) {
+        return ((Value.Known) known).number();
+    }
+
+    /** Whether a cell has places at all. */
+    boolean holds(Cell cell) {
+        return values.containsKey(cell);
+    }
+
+    List<Value> valuesOf(Cell cell) {
+        return requireNonNull(values.get(cell));
+    }
+
+    Holding holding(Cell cell, Value value) {
+        return requireNonNull(requireNonNull(holdings.get(cell)).get(value));
+    }
+
+    /** Whether a cell ever has a value. */
+    boolean has(Cell cell, Value value) {
+        return requireNonNull(holdings.get(cell)).containsKey(value);
+    }
+
+    /** Returns the tests that all hold just when a cell has a value. */
+    List<Member.Condition> is(Cell cell, Value value) {
+        Holding holding = holding(cell, value);
+        List<Member.Condition> tests = new ArrayList<>(atMost(holding));
+        if (holding.tokens() > 0 && valuesOf(cell).size() > 1) {
+            tests.add(net.test(holding.place(), holding.tokens(), true));
+        }
+        return tests;
+    }
+
+    List<Member.Condition> atMost(Holding holding) {
+        return holding.isHighest() ? List.of() : List.of(net.test(holding.place(), holding.tokens() + 1, false));
+    }
+
+    /** Has a transition empty a cell, whatever that holds. */
+    void clearOn(Cell cell, Name transition) {
+        clearing.put(cell, transition);
+    }
+
+    /** Has a transition put what one cell held into another, which it must empty. */
+    void copyOn(Cell source, Cell target, Name transition) {
+        copying.put(new Copy(source, target), transition);
+    }
+
+    /** Adds the forced transitions. Of those for one cell or copy, at most one is feasible in a state. */
+    void finish() {
+        clearing.asMap().forEach((cell, transitions) -> {
+            List<Name> triggers = bundled(List.copyOf(transitions), cell);
+            for (Value value : valuesOf(cell)) {
+                Holding old = holding(cell, value);
+                if (old.tokens() > 0) {
+                    var _ = net.transition(net.auxiliary(), net.effect().take(old.place(), old.tokens()).when(atMost(old)), triggers, false);
+                }
+            }
+        });
+        copying.asMap().forEach((copy, transitions) -> {
+            List<Name> triggers = bundled(List.copyOf(transitions), copy.source());
+            for (Value value : valuesOf(copy.source())) {
+                // The search has found that no copy meets any other value.
+                if (has(copy.target(), value) && holding(copy.target(), value).tokens() > 0) {
+                    Holding next = holding(copy.target(), value);
+                    var _ = net.transition(net.auxiliary(), net.effect().put(next.place(), next.tokens()).when(is(copy.source(), value)), triggers, false);
+                }
+            }
+        });
+    }
+
+    /** Many triggers for many values go through one relay, so that the net grows with their sum. */
+    private List<Name> bundled(List<Name> triggers, Cell cell) {
+        return triggers.size() > 2 && valuesOf(cell).size() > 2 ? List.of(net.marker(net.auxiliary(), triggers, false)) : triggers;
+    }
+}

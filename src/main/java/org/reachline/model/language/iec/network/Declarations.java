@@ -1,0 +1,158 @@
+package org.reachline.model.language.iec.network;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.text.StringEscapeUtils;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.diagnostic.Excerpts;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.iec.files.XmlNode;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.DataType;
+import org.reachline.model.language.iec.st.RuntimeFault;
+import org.reachline.model.language.iec.st.StExpressions;
+import org.reachline.model.language.iec.st.StLexer;
+import org.reachline.model.language.iec.st.StNames;
+import org.reachline.model.language.iec.st.StTerm;
+import org.reachline.model.language.iec.st.Store;
+import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.Variable;
+
+/** Reads declarations of variables with their initial values, and knows the global constants. Not thread-safe. */
+final class Declarations implements StNames {
+    private static final Pattern BOUNDS = Pattern.compile("(?:(.+?)\\.\\.)?(.+)");
+
+    /** A global constant, and the name of its file's group of them. */
+    private record Constant(String group, XmlNode declaration) {}
+
+    private final ListMultimap<String, Constant> constants = ArrayListMultimap.create();
+    private final Map<String, Variable> evaluated = new HashMap<>();
+    private int nesting;
+
+    Declarations(List<XmlNode> constantFiles) {
+        for (XmlNode file : constantFiles) {
+            file.within("GlobalConstants", "VarDeclaration")
+                    .forEach(declaration -> constants.put(
+                            declaration.key(), new Constant(StLexer.upper(file.get("Name")), declaration)));
+        }
+    }
+
+    /** Returns the tokens of an attribute. Some editors have escaped it more than once. */
+    static StLexer tokens(XmlNode element, String attribute) {
+        String text = element.get(attribute);
+        for (int round = 0; round < 3; round++) {
+            try {
+                text = StringEscapeUtils.unescapeXml(text);
+            } catch (IllegalArgumentException _) {
+                throw element.error("the attribute " + attribute + " has a reference to no character");
+            }
+        }
+        return new StLexer(text, element.location(), false);
+    }
+
+    /** A parameter, if there is one, replaces the initial value. */
+    Variable declare(String path, XmlNode declaration, @Nullable XmlNode parameter) {
+        DataType type = DataType.named(declaration.get("Type"));
+        String size = declaration.get("ArraySize");
+        boolean isArray = !size.isEmpty() && !size.equals("0");
+        Optional<Cell.Range> bounds = isArray ? bounds(size, declaration) : Optional.empty();
+        Variable variable = Variable.of(
+                path,
+                Cell.Kind.VARIABLE,
+                isArray && bounds.isEmpty() ? DataType.named("ARRAY") : type,
+                bounds.orElse(null),
+                declaration.location());
+        if (parameter != null && !parameter.get("Value").isEmpty()) {
+            initialize(variable, parameter, "Value");
+        } else if (!declaration.get("InitialValue").isEmpty()) {
+            initialize(variable, declaration, "InitialValue");
+        }
+        return variable;
+    }
+
+    private Optional<Cell.Range> bounds(String size, XmlNode declaration) {
+        Matcher parts = BOUNDS.matcher(size);
+        if (!parts.matches()) {
+            return Optional.empty();
+        }
+        Optional<Long> last = number(parts.group(2), declaration);
+        return parts.group(1) == null
+                ? last.map(length -> new Cell.Range(0, length - 1))
+                : number(parts.group(1), declaration).flatMap(first -> last.map(end -> new Cell.Range(first, end)));
+    }
+
+    /** Works out a constant expression, if that can be done. */
+    Optional<Long> number(String text, XmlNode near) {
+        try {
+            List<StTerm> terms = new StExpressions(new StLexer(text, near.location(), false), this).initialValue();
+            return terms.size() == 1 && valueOf(terms.getFirst()) instanceof Value.Known(long number)
+                    ? Optional.of(number)
+                    : Optional.empty();
+        } catch (ModelException | RuntimeFault _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A value that cannot be worked out is not tracked. Many name a pin or an address, and decide nothing. */
+    private void initialize(Variable variable, XmlNode element, String attribute) {
+        if (variable.cells().isEmpty()) {
+            return;
+        }
+        try {
+            List<StTerm> terms = new StExpressions(tokens(element, attribute), this).initialValue();
+            for (int index = 0; index < Math.min(terms.size(), variable.cells().size()); index++) {
+                Cell cell = variable.cells().get(index);
+                StTerm term = terms.get(index);
+                if (cell.type.isGeneric()) {
+                    cell.type = term.type();
+                }
+                cell.initial = cell.type.fit(valueOf(term));
+            }
+        } catch (ModelException | RuntimeFault failure) {
+            Value unknown = new Value.Untracked("the value '%s', which cannot be worked out (%s)"
+                    .formatted(Excerpts.of(element.get(attribute), 60), failure.getMessage()));
+            variable.cells().forEach(cell -> cell.initial = unknown);
+        }
+    }
+
+    private static Value valueOf(StTerm term) {
+        return term.look(new Store(cell -> cell.initial));
+    }
+
+    @Override
+    public Optional<Variable> variable(String name) {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<Variable> constant(String name) {
+        String simple = StLexer.simpleName(name);
+        List<Constant> named = constants.get(simple);
+        List<Constant> inGroup = named.stream()
+                .filter(constant -> ("::" + name).endsWith("::" + constant.group() + "::" + simple))
+                .toList();
+        List<XmlNode> candidates = (inGroup.isEmpty() ? named : inGroup)
+                .stream().map(Constant::declaration).toList();
+        if (candidates.isEmpty() || evaluated.containsKey(name)) {
+            return Optional.ofNullable(evaluated.get(name));
+        }
+        XmlNode declaration = candidates.getFirst();
+        for (XmlNode other : candidates) {
+            if (!other.get("InitialValue").equals(declaration.get("InitialValue"))) {
+                throw other.error("the constant %s has another value at %s".formatted(name, declaration.location()));
+            }
+        }
+        Limit.NESTING.check(nesting + 1L, declaration.location());
+        nesting++;
+        evaluated.put(name, declare(declaration.name(), declaration, null));
+        nesting--;
+        return Optional.of(evaluated.get(name));
+    }
+}

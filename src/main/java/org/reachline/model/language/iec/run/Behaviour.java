@@ -1,0 +1,38 @@
+package org.reachline.model.language.iec.run;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.iec.network.Controller;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.Value;
+
+/**
+ * All that a controller can do, as cases over finitely many values. It has the case of every reaction that can occur, and may have
+ * others. Which of them do occur, and when, is left to the check.
+ *
+ * @param values those of each cell that matters, with the initial one first. The cases name no other cell of the state.
+ */
+public record Behaviour(Map<Cell, List<Value>> values, List<Case> cases) {
+    /**
+     * Takes the cells that matter even if no reaction looks at them. Throws {@link ModelException} if the cases are too many.
+     *
+     * <p>A search of the states without time gives the fewest cases. If independent parts make that too large, each cell's values
+     * are closed on their own, which knows nothing of how cells go together and so follows a counter less far.
+     */
+    public static Behaviour of(Controller controller, Collection<Cell> observed) {
+        try {
+            return new StateSearch(controller, observed).run();
+        } catch (Effort.Exhausted _) {
+            try {
+                return new ValueClosure(controller, observed).run();
+            } catch (Effort.Exhausted _) {
+                throw new ModelException(
+                        controller.location(),
+                        "too large: the reactions of %s have too many cases; give its integers smaller ranges, or check a part of it"
+                                .formatted(controller.name()));
+            }
+        }
+    }
+}

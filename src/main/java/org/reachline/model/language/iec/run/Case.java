@@ -1,0 +1,39 @@
+package org.reachline.model.language.iec.run;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.iec.network.Ecc;
+import org.reachline.model.language.iec.network.Event;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.RuntimeFault;
+import org.reachline.model.language.iec.st.Value;
+
+/**
+ * What a reaction does in all states that agree on some cells.
+ *
+ * @param reads the values that it needs, of the state and from outside
+ * @param writes the new values. One that is {@link Value.Earlier} is a copy.
+ * @param expired the cells of the timers that must have run out
+ * @param story tells all but its cause
+ * @param fault what ends it early. It then writes and sends nothing.
+ */
+public record Case(
+        Cause cause,
+        Map<Cell, Value> reads,
+        Map<Cell, Value> writes,
+        List<Cell> expired,
+        Set<Ecc.EccTransition> taken,
+        List<Event> sent,
+        String story,
+        RuntimeFault.@Nullable Kind fault) {
+    Case with(Map<Cell, Value> otherReads, Map<Cell, Value> otherWrites) {
+        return new Case(cause, otherReads, otherWrites, expired, taken, sent, story, fault);
+    }
+
+    Case failing(RuntimeFault failure) {
+        String end = (story.isEmpty() ? "" : story + ", ") + failure.getMessage();
+        return new Case(cause, reads, Map.of(), expired, taken, List.of(), end, failure.kind);
+    }
+}

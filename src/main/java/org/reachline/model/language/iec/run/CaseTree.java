@@ -1,0 +1,138 @@
+package org.reachline.model.language.iec.run;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.iec.network.Block;
+import org.reachline.model.language.iec.network.Boundary;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.RuntimeFault;
+import org.reachline.model.language.iec.st.Store;
+import org.reachline.model.language.iec.st.Value;
+
+/**
+ * The cases of one cause, as a decision tree over the cells that its reaction looks at. A branch is made when it is first needed,
+ * so the blocks are run once for each case, however many states it stands for. Not thread-safe.
+ */
+final class CaseTree {
+    private final Cause cause;
+    private final Boundary boundary;
+    private final Effort effort;
+    private final Node root = new Node();
+
+    /** The values that the cell of a choice between timers may have, by how many are left. */
+    private final Map<Cell, List<Value>> orders = new HashMap<>();
+
+    /** It tests a cell, or is a leaf, or has not been run yet. */
+    private static final class Node {
+        final Map<Value, Node> branches = new HashMap<>(4);
+        @Nullable Cell tested;
+        boolean isLeaf;
+
+        /** Null in a leaf where the cause cannot occur. */
+        @Nullable Case outcome;
+    }
+
+    CaseTree(Cause cause, Boundary boundary, Effort effort) {
+        this.cause = cause;
+        this.boundary = boundary;
+        this.effort = effort;
+    }
+
+    /** Visits the cases that are possible if each cell has one of some values. A case is always the same object. */
+    void visit(Function<Cell, List<Value>> values, Consumer<Case> visitor) {
+        visit(root, new HashMap<>(), cell -> cell.kind == Cell.Kind.ORDER ? orders.get(cell) : values.apply(cell), visitor);
+    }
+
+    private void visit(Node node, Map<Cell, Value> path, Function<Cell, List<Value>> values, Consumer<Case> visitor) {
+        if (!node.isLeaf && node.tested == null) {
+            grow(node, path, values);
+        }
+        effort.spend(1);
+        Cell cell = node.tested;
+        if (cell == null) {
+            if (node.outcome != null) {
+                visitor.accept(node.outcome);
+            }
+            return;
+        }
+        List<Value> choices = values.apply(cell);
+        // The visitor may add values.
+        for (int index = 0; index < choices.size(); index++) {
+            path.put(cell, choices.get(index));
+            visit(node.branches.computeIfAbsent(choices.get(index), _ -> new Node()), path, values, visitor);
+        }
+        path.remove(cell);
+    }
+
+    /** Runs the reaction with the first value of each cell that the path leaves open, and adds the nodes for that run. */
+    private void grow(Node start, Map<Cell, Value> path, Function<Cell, List<Value>> values) {
+        Store store = new Store(cell -> path.containsKey(cell) ? path.get(cell) : values.apply(cell).getFirst());
+        Case outcome = run(store);
+        effort.ran(store);
+        Node node = start;
+        for (Map.Entry<Cell, Value> read : store.reads.entrySet()) {
+            if (!path.containsKey(read.getKey())) {
+                node.tested = read.getKey();
+                node = node.branches.computeIfAbsent(read.getValue(), _ -> new Node());
+            }
+        }
+        node.isLeaf = true;
+        node.outcome = outcome;
+    }
+
+    private @Nullable Case run(Store store) {
+        Reaction reaction = new Reaction(store, boundary, _ -> {});
+        List<Block> expiring = cause instanceof Cause.Expiry expiry ? expiring(expiry, store) : List.of();
+        if (cause instanceof Cause.Expiry && expiring.isEmpty()) {
+            return null;
+        }
+        RuntimeFault fault = null;
+        try {
+            if (cause instanceof Cause.Arrival arrival) {
+                reaction.receive(arrival.event());
+            } else if (cause instanceof Cause.Start) {
+                boundary.atStart.forEach(reaction::receive);
+            }
+            expiring.forEach(reaction::expire);
+            reaction.finish();
+        } catch (RuntimeFault failure) {
+            fault = failure;
+        }
+        Map<Cell, Value> writes = new LinkedHashMap<>(store.writes);
+        writes.keySet().removeIf(cell -> cell.kind == Cell.Kind.TEMPORARY);
+        writes.replaceAll((_, value) -> value instanceof Value.Earlier(Cell source) ? store.reads.getOrDefault(source, value) : value);
+        Map<Cell, Value> reads = new LinkedHashMap<>(store.reads);
+        reads.keySet().removeIf(cell -> cell.kind == Cell.Kind.ORDER);
+        List<Cell> expired = expiring.stream().map(timer -> requireNonNull(timer.timer)).toList();
+        Case outcome = new Case(cause, reads, writes, expired, reaction.taken, reaction.sent, reaction.story.toString(), null);
+        return fault == null ? outcome : outcome.failing(fault);
+    }
+
+    /** Returns the timers that the store's choices name, or none if one of them is not running. */
+    private List<Block> expiring(Cause.Expiry expiry, Store store) {
+        List<Block> left = new ArrayList<>(expiry.timers());
+        List<Block> chosen = new ArrayList<>();
+        while (!left.isEmpty()) {
+            Cell order = expiry.order().repetition(chosen.size());
+            orders.computeIfAbsent(order, _ -> IntStream.rangeClosed(0, left.size()).<Value>mapToObj(Value.Known::new).toList());
+            int position = (int) store.number(store.get(order), "the order of timers", order.location);
+            if (position == left.size()) {
+                break;
+            }
+            chosen.add(left.remove(position));
+            if (store.look(store.get(requireNonNull(chosen.getLast().timer))).equals(Value.ZERO)) {
+                return List.of();
+            }
+        }
+        return chosen;
+    }
+}

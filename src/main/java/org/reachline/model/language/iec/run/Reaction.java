@@ -1,0 +1,255 @@
+package org.reachline.model.language.iec.run;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.reachline.model.language.iec.network.Block;
+import org.reachline.model.language.iec.network.Boundary;
+import org.reachline.model.language.iec.network.Ecc;
+import org.reachline.model.language.iec.network.Event;
+import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.RuntimeFault;
+import org.reachline.model.language.iec.st.Store;
+import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.Variable;
+
+/**
+ * One run of a resource until its queue is empty, as in 4diac FORTE 3. Events are delivered first in, first out, and each runs one
+ * block to its end. Its methods may throw {@link RuntimeFault}. Use once.
+ */
+public final class Reaction {
+    /** FORTE drops further events. */
+    private static final int LONGEST_QUEUE = 256;
+
+    final Set<Ecc.EccTransition> taken = new LinkedHashSet<>();
+
+    /** The events that blocks have sent, and those that have left the controller, in order. */
+    final List<Event> sent = new ArrayList<>();
+
+    final Story story = new Story();
+
+    private final Store store;
+    private final Boundary boundary;
+    private final Consumer<Event> deliveries;
+    private final Queue<Event> queue = new ArrayDeque<>();
+    private final Multiset<Cell> chosen = HashMultiset.create();
+
+    /** The listener is told of each event that is taken from the queue. */
+    public Reaction(Store store, Boundary boundary, Consumer<Event> deliveries) {
+        this.store = store;
+        this.boundary = boundary;
+        this.deliveries = deliveries;
+    }
+
+    /** Queues an event from outside. */
+    public void receive(Event event) {
+        enqueue(event.isInput && event.block.kind == Block.Kind.SUBAPPLICATION ? event.destinations : List.of(event));
+    }
+
+    /** Queues the answers to a timer that expires. */
+    public void expire(Block timer) {
+        Cell running = requireNonNull(timer.timer);
+        store.writes.put(running, timer.type.equals("E_CYCLE") ? store.look(store.get(running)) : Value.ZERO);
+        timer.eventOutputs.values().forEach(this::send);
+    }
+
+    public void finish() {
+        while (!queue.isEmpty()) {
+            Event event = queue.remove();
+            store.spend(event.location);
+            deliveries.accept(event);
+            deliver(event);
+        }
+    }
+
+    private void enqueue(List<Event> events) {
+        queue.addAll(events);
+        if (queue.size() > LONGEST_QUEUE) {
+            throw new RuntimeFault(
+                    RuntimeFault.Kind.QUEUE_OVERFLOW,
+                    "more than %s events wait, the last for %s".formatted(LONGEST_QUEUE, events.getLast().path()),
+                    events.getLast().location);
+        }
+    }
+
+    private void deliver(Event event) {
+        Block block = event.block;
+        sample(event);
+        switch (block.kind) {
+            case BASIC, SIMPLE -> react(block, event);
+            case COMPOSITE -> {
+                if (event.isInput) {
+                    enqueue(event.destinations);
+                } else {
+                    send(event);
+                }
+            }
+            case SUBAPPLICATION, RESTART -> send(event);
+            case TIMER -> control(block, event);
+            case ADAPTER -> {
+                if (event.isInput) {
+                    passToPeer(event);
+                } else {
+                    receiveData(event);
+                    if (requireNonNull(block.parent).hasAlgorithms()) {
+                        react(block.parent, event);
+                    } else {
+                        send(event);
+                    }
+                }
+            }
+            case IO -> serve(block, event);
+        }
+    }
+
+    /** A receiver sees the value that is on a connection at the delivery, and not at the sending. */
+    private void sample(Event event) {
+        for (String key : event.with) {
+            Variable source = event.block.sources.get(key);
+            if (source != null) {
+                store.copy(source, requireNonNull(event.block.variables.get(key)));
+            }
+        }
+    }
+
+    private void send(Event event) {
+        for (String key : event.with) {
+            Variable connection = event.block.sent.get(key);
+            if (connection != null) {
+                store.copy(requireNonNull(event.block.outputs.get(key)), connection);
+            }
+        }
+        note(event);
+        enqueue(event.destinations);
+    }
+
+    private void note(Event event) {
+        sent.add(event);
+        String outside = boundary.eventsOut.get(event);
+        if (outside != null) {
+            story.add(() -> "sends " + outside);
+        }
+    }
+
+    private void react(Block block, Event event) {
+        Ecc ecc = block.ecc;
+        if (ecc == null) {
+            act(block.actions.getOrDefault(event, List.of()));
+            return;
+        }
+        int state = (int) store.number(store.get(ecc.current()), "a state", event.location);
+        store.writes.put(event.occurs, Value.ONE);
+        for (boolean first = true; ; first = false) {
+            Ecc.EccState source = ecc.states().get(state);
+            Ecc.EccTransition next = source.exits().stream()
+                    .filter(exit -> exit.condition.holds(store))
+                    .findFirst()
+                    .orElse(null);
+            store.writes.remove(event.occurs);
+            if (next == null) {
+                if (first && block.parent == null) {
+                    story.add(() -> "ignored in " + source.name());
+                }
+                return;
+            }
+            state = next.target;
+            Ecc.EccState target = ecc.states().get(state);
+            store.spend(next.location);
+            store.writes.put(ecc.current(), new Value.Known(state));
+            taken.add(next);
+            story.move(block, first ? event : null, source.name(), target.name());
+            act(target.actions());
+        }
+    }
+
+    private void act(List<Ecc.Action> actions) {
+        for (Ecc.Action action : actions) {
+            action.algorithm().accept(store);
+            Event output = action.output();
+            if (output != null && output.isInput) {
+                passToPeer(output);
+            } else if (output != null) {
+                send(output);
+            }
+        }
+    }
+
+    /** The data goes over at once, and the event is then queued. */
+    private void passToPeer(Event event) {
+        note(event);
+        Block peer = event.block.peer;
+        Event arriving = peer == null ? null : peer.eventOutputs.get(event.key());
+        if (peer == null || arriving == null) {
+            return;
+        }
+        for (String key : event.with) {
+            Variable source = event.block.inputs.get(key);
+            Variable target = peer.outputs.get(key);
+            if (source != null && target != null) {
+                store.copy(source, target);
+            }
+        }
+        if (requireNonNull(peer.parent).hasAlgorithms()) {
+            enqueue(List.of(arriving));
+        } else {
+            send(arriving);
+        }
+    }
+
+    /** An I/O block answers INIT and REQ at once. */
+    private void serve(Block block, Event event) {
+        if (event.isInput) {
+            note(event);
+        }
+        Event output = event.isInput
+                ? block.eventOutputs.get(Map.of("INIT", "INITO", "REQ", "CNF").getOrDefault(event.key(), ""))
+                : event;
+        if (output != null) {
+            receiveData(output);
+            send(output);
+        }
+    }
+
+    private void receiveData(Event event) {
+        Block block = event.block;
+        for (String key : event.with) {
+            Variable source = block.received.get(key);
+            if (source == null) {
+                continue;
+            }
+            List<Cell> cells = requireNonNull(block.outputs.get(key)).cells();
+            Variable qualifier = block.inputs.get("QI");
+            for (int index = 0; index < cells.size(); index++) {
+                Cell input = source.cells().get(index);
+                Value value = block.kind != Block.Kind.IO || !key.equals("QO")
+                        ? store.get(input.repetition(chosen.add(input, 1)))
+                        : qualifier == null || qualifier.cells().isEmpty() ? Value.ONE : store.get(qualifier.cells().getFirst());
+                store.put(cells.get(index), value, event.location);
+            }
+        }
+    }
+
+    /** Only E_RDELAY heeds START while it runs. A timer runs for at least 1 ms. */
+    private void control(Block timer, Event event) {
+        Cell running = requireNonNull(timer.timer);
+        boolean runs = !store.look(store.get(running)).equals(Value.ZERO);
+        Variable duration = timer.inputs.get("DT");
+        if (event.key().equals("STOP") && runs) {
+            store.writes.put(running, Value.ZERO);
+            story.add(() -> (timer.path + " stops").strip());
+        } else if (event.key().equals("START") && duration != null && !duration.cells().isEmpty() && (!runs || timer.type.equals("E_RDELAY"))) {
+            long millis = Math.max(1, store.number(store.get(duration.cells().getFirst()), "a timer", running.location));
+            store.writes.put(running, new Value.Known(millis));
+            story.add(() -> (timer.path + " starts for " + millis + "ms").strip());
+        }
+    }
+}

@@ -1,0 +1,289 @@
+package org.reachline.model.language.iec.st;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.ModelException;
+
+/** Compiles the expressions of one piece of Structured Text. Throws {@link ModelException} at the first fault. Not thread-safe. */
+public final class StExpressions {
+    /** From the loosest binding to the tightest. */
+    private static final List<List<String>> LEVELS = List.of(
+            List.of("OR"),
+            List.of("XOR"),
+            List.of("AND", "&"),
+            List.of("=", "<>"),
+            List.of("<", ">", "<=", ">="),
+            List.of("+", "-"),
+            List.of("*", "/", "MOD"),
+            List.of("**"));
+
+    /** Compiled code recurses once for each. */
+    private static final int MOST_OPERATORS = 1_000;
+
+    /** The variables that the text declares itself. */
+    final Map<String, Variable> temporaries = new HashMap<>();
+
+    private final StLexer tokens;
+    private final StNames names;
+    private int operators;
+
+    /**
+     * A scalar that can be read or assigned, or else a whole array.
+     *
+     * @param cell finds the cell, or gives none if the scalar is not tracked
+     * @param bit the one bit of it that is meant, or -1
+     */
+    record Access(
+            Variable variable, Function<Store, Optional<Cell>> cell, boolean isWholeArray, int bit, boolean isConstant) {}
+
+    public StExpressions(StLexer tokens, StNames names) {
+        this.tokens = tokens;
+        this.names = names;
+    }
+
+    /** Reads the whole text as the condition of an ECC transition: {@code EVENT[guard]}, or any expression of events and variables. */
+    public StTerm condition() {
+        Location location = tokens.location();
+        int length = tokens.peek(1).equals(".") ? 3 : 1;
+        Optional<Cell> event = names.event(length == 1 ? tokens.peek() : tokens.peek() + "." + tokens.peek(2));
+        boolean bracketed = tokens.at("[") || (event.isPresent() && tokens.peek(length).equals("["));
+        StTerm condition;
+        if (event.isPresent() && (bracketed || tokens.peek(length).isEmpty() || names.variable(tokens.peek()).isEmpty() || LEVELS.get(2).contains(tokens.peek(length)))) {
+            // An event and a variable may share a name. The one that leads is the event.
+            for (int count = 0; count < length; count++) {
+                var _ = tokens.take();
+            }
+            StTerm occurs = new StTerm(DataType.BOOL, store -> store.get(event.get()), location);
+            condition = bracketed ? StOperators.binary("AND", occurs, bracketedGuard(), location) : continued(occurs);
+        } else {
+            condition = bracketed ? bracketedGuard() : expression();
+        }
+        tokens.expectEnd();
+        return condition;
+    }
+
+    private StTerm bracketedGuard() {
+        tokens.expect("[");
+        StTerm guard = tokens.at("]") ? StTerm.constant(DataType.BOOL, Value.ONE, tokens.location()) : expression();
+        tokens.expect("]");
+        return guard;
+    }
+
+    private StTerm continued(StTerm first) {
+        StTerm term = first;
+        for (int level = LEVELS.size() - 1; level >= 0; level--) {
+            term = chain(term, level);
+        }
+        return term;
+    }
+
+    /** Reads the whole text as an initial value, and returns the type and value of each element. */
+    public List<StTerm> initialValue() {
+        List<StTerm> elements = elements();
+        tokens.expectEnd();
+        return elements;
+    }
+
+    /** Reads an expression, or a list such as {@code [1, 3(0)]}. */
+    List<StTerm> elements() {
+        if (!tokens.accept("[")) {
+            return List.of(expression());
+        }
+        List<StTerm> elements = new ArrayList<>();
+        do {
+            if (tokens.peek().matches("\\d{1,4}") && tokens.peek(1).equals("(")) {
+                elements.addAll(Collections.nCopies(Integer.parseInt(tokens.take()), unary()));
+            } else if (!tokens.at("]")) {
+                elements.add(expression());
+            }
+            Limit.ELEMENTS.check(elements.size(), tokens.location());
+        } while (tokens.accept(","));
+        tokens.expect("]");
+        return elements;
+    }
+
+    StTerm expression() {
+        operators = 0;
+        return level(0);
+    }
+
+    private StTerm inner() {
+        return tokens.nested(() -> level(0));
+    }
+
+    private StTerm level(int level) {
+        return level == LEVELS.size() ? unary() : chain(level(level + 1), level);
+    }
+
+    private StTerm chain(StTerm first, int level) {
+        StTerm term = first;
+        while (LEVELS.get(level).contains(tokens.peek())) {
+            Location location = countOperator();
+            String operator = tokens.take();
+            term = StOperators.binary(operator.equals("&") ? "AND" : operator, term, level(level + 1), location);
+        }
+        return term;
+    }
+
+    private Location countOperator() {
+        if (++operators > MOST_OPERATORS) {
+            throw tokens.error("past the limit of " + MOST_OPERATORS + " operators in one expression");
+        }
+        return tokens.location();
+    }
+
+    private StTerm unary() {
+        Location location = tokens.location();
+        if (tokens.accept("NOT")) {
+            return StOperators.not(tokens.nested(this::unary), location);
+        }
+        if (tokens.at("-", "+")) {
+            StTerm zero = StTerm.constant(DataType.ANY_INT, Value.ZERO, location);
+            return StOperators.binary(tokens.take(), zero, tokens.nested(this::unary), location);
+        }
+        if (tokens.accept("(")) {
+            StTerm term = inner();
+            tokens.expect(")");
+            return term;
+        }
+        if (StLiterals.isLiteral(tokens.peek())) {
+            return StLiterals.read(tokens.take(), location);
+        }
+        if (StLexer.isName(tokens.peek()) && tokens.peek(1).equals("(")) {
+            return call();
+        }
+        if (!StLexer.isName(tokens.peek()) || LEVELS.stream().anyMatch(level -> level.contains(tokens.peek()))) {
+            throw tokens.unexpected("a value");
+        }
+        Access access = access();
+        if (access.isWholeArray()) {
+            throw new ModelException(location, "not supported: the whole array " + access.variable().name() + " in an expression");
+        }
+        return read(access, location);
+    }
+
+    private StTerm call() {
+        Location location = tokens.location();
+        String function = StLexer.simpleName(tokens.take());
+        if (!StOperators.isFunction(function)) {
+            throw unsupportedCall(function, location);
+        }
+        tokens.expect("(");
+        List<StTerm> arguments = new ArrayList<>();
+        do {
+            if (tokens.peek(1).equals(":=") || tokens.peek(1).equals("=>")) {
+                throw tokens.error("not supported: named arguments of " + function);
+            }
+            var _ = countOperator();
+            arguments.add(inner());
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return StOperators.call(function, arguments, location);
+    }
+
+    static ModelException unsupportedCall(String name, Location location) {
+        return new ModelException(location, "not supported: a call of " + name + ", which is no standard function");
+    }
+
+    static StTerm read(Access access, Location location) {
+        DataType type = access.variable().type();
+        StTerm whole = new StTerm(
+                type,
+                store -> access.cell()
+                        .apply(store)
+                        .map(cell -> access.isConstant() ? cell.initial : store.get(cell))
+                        .orElseGet(type::untracked),
+                location);
+        if (access.bit() < 0) {
+            return whole;
+        }
+        return new StTerm(
+                DataType.BOOL,
+                store -> {
+                    Value value = whole.look(store);
+                    return value instanceof Value.Known(long number) ? Value.of((number >> access.bit() & 1) != 0) : value;
+                },
+                location);
+    }
+
+    /** Whether the next token names a tracked array, and has no index. */
+    boolean atWholeArray() {
+        boolean ofAdapter = tokens.peek(1).equals(".");
+        String name = ofAdapter ? tokens.peek() + "." + tokens.peek(2) : tokens.peek();
+        return !tokens.peek(ofAdapter ? 3 : 1).equals("[")
+                && variable(name).or(() -> names.constant(name)).map(Variable::firstIndex).isPresent();
+    }
+
+    private Optional<Variable> variable(String name) {
+        return Optional.ofNullable(temporaries.get(name)).or(() -> names.variable(name));
+    }
+
+    Access access() {
+        Location location = tokens.location();
+        String first = tokens.name();
+        String dotted = first + "." + tokens.peek(1);
+        boolean ofAdapter = tokens.at(".") && (variable(dotted).isPresent() || names.event(dotted).isPresent());
+        String name = ofAdapter ? first + tokens.take() + tokens.take() : first;
+        Optional<Variable> own = variable(name)
+                .or(() -> names.event(name).map(cell -> new Variable(name, DataType.BOOL, List.of(cell), null, location)));
+        Variable variable = own.or(() -> names.constant(name))
+                .orElseThrow(() -> tokens.at(".") && tokens.peek(2).equals("(")
+                        ? unsupportedCall(dotted, location)
+                        : new ModelException(location, "the name " + name + " is not declared"));
+        if (variable.cells().isEmpty()) {
+            skipSelectors();
+            return new Access(variable, _ -> Optional.empty(), false, -1, own.isEmpty());
+        }
+        Long firstIndex = variable.firstIndex();
+        if (firstIndex == null || !tokens.accept("[")) {
+            Optional<Cell> only = Optional.of(variable.cells().getFirst());
+            return new Access(variable, _ -> only, firstIndex != null, bit(), own.isEmpty());
+        }
+        StTerm index = inner();
+        tokens.expect("]");
+        Function<Store, Optional<Cell>> element = store -> {
+            long number = store.number(index.code().apply(store), "an index", location);
+            if (number < firstIndex || number >= firstIndex + variable.cells().size()) {
+                throw new RuntimeFault(
+                        RuntimeFault.Kind.BAD_INDEX, variable.name() + " has no element " + number, location);
+            }
+            return Optional.of(variable.cells().get((int) (number - firstIndex)));
+        };
+        return new Access(variable, element, false, bit(), own.isEmpty());
+    }
+
+    /** Reads any {@code .3} or {@code .%X3}. */
+    private int bit() {
+        if (!tokens.accept(".")) {
+            return -1;
+        }
+        String part = tokens.accept("%") ? "%" + tokens.take() : tokens.take();
+        String number = part.replaceFirst("^%X", "");
+        if (!number.matches("[0-5]?\\d|6[0-3]")) {
+            throw tokens.error("not supported: the partial access ." + part);
+        }
+        return Integer.parseInt(number);
+    }
+
+    /** Passes the members and indices of a variable that is not tracked. */
+    private void skipSelectors() {
+        while (tokens.at(".", "[")) {
+            if (tokens.take().equals(".")) {
+                var _ = tokens.accept("%");
+                var _ = tokens.take();
+            } else {
+                do {
+                    var _ = inner();
+                } while (tokens.accept(","));
+                tokens.expect("]");
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package org.reachline.model.language.iec.st;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongBinaryOperator;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.ModelException;
+
+/** The operators and standard functions of Structured Text. A result has the wider of its operands' types, and wraps around in it. */
+public final class StOperators {
+    /** The functions that stand for an operator. */
+    private static final Map<String, String> OPERATORS = Map.ofEntries(
+            Map.entry("ADD", "+"), Map.entry("SUB", "-"), Map.entry("MUL", "*"), Map.entry("DIV", "/"),
+            Map.entry("MOD", "MOD"), Map.entry("AND", "AND"), Map.entry("OR", "OR"), Map.entry("XOR", "XOR"),
+            Map.entry("EQ", "="), Map.entry("NE", "<>"), Map.entry("LT", "<"), Map.entry("GT", ">"),
+            Map.entry("LE", "<="), Map.entry("GE", ">="), Map.entry("MIN", "MIN"), Map.entry("MAX", "MAX"));
+
+    private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", ">", "<=", ">=");
+    private static final Set<String> OF_REALS =
+            Set.of("SQRT", "SIN", "COS", "TAN", "ASIN", "ACOS", "ATAN", "ATAN2", "EXP", "EXPT", "LN", "LOG", "TRUNC");
+    private static final Set<String> OF_STRINGS =
+            Set.of("CONCAT", "LEFT", "RIGHT", "MID", "LEN", "FIND", "INSERT", "DELETE", "REPLACE");
+    private static final Map<String, Integer> ARGUMENTS =
+            Map.of("NOT", 1, "MOVE", 1, "ABS", 1, "SEL", 3, "LIMIT", 3, "SHL", 2, "SHR", 2);
+
+    private StOperators() {}
+
+    /** Takes a name in upper case. */
+    public static boolean isFunction(String name) {
+        return OPERATORS.containsKey(name)
+                || ARGUMENTS.containsKey(name)
+                || OF_REALS.contains(name)
+                || OF_STRINGS.contains(name)
+                || name.matches("([A-Z]+_)?TO_(BOOL|L?TIME|U?[SDL]?INT|BYTE|[DL]?WORD|L?REAL|W?STRING)");
+    }
+
+    public static boolean isComparison(String function) {
+        return COMPARISONS.contains(OPERATORS.getOrDefault(function, ""));
+    }
+
+    static StTerm not(StTerm operand, Location location) {
+        DataType type = operand.type();
+        return new StTerm(
+                type,
+                store -> {
+                    Value value = operand.look(store);
+                    return value instanceof Value.Known(long number)
+                            ? type.fit(type.isBool() ? 1 - number : ~number)
+                            : value;
+                },
+                location);
+    }
+
+    static StTerm binary(String operator, StTerm left, StTerm right, Location location) {
+        DataType operands = wider(left.type(), right.type());
+        if (operator.equals("**") || !operands.isTracked()) {
+            DataType untracked = operands.isTracked() ? DataType.named("REAL") : operands;
+            return untrackedOf(
+                    COMPARISONS.contains(operator) ? DataType.BOOL : untracked,
+                    untracked,
+                    List.of(left, right),
+                    location);
+        }
+        DataType type = COMPARISONS.contains(operator) ? DataType.BOOL : operands;
+        LongBinaryOperator operation = operation(operator);
+        boolean divides = operator.equals("/") || operator.equals("MOD");
+        Value absorbing = !type.isBool() ? null : operator.equals("AND") ? Value.ZERO : operator.equals("OR") ? Value.ONE : null;
+        return new StTerm(
+                type,
+                store -> {
+                    Value first = left.look(store);
+                    if (first.equals(absorbing)) {
+                        return first;
+                    }
+                    Value second = right.look(store);
+                    if (divides && store.number(second, "a division", location) == 0) {
+                        throw new RuntimeFault(RuntimeFault.Kind.DIVISION_BY_ZERO, "division by zero", location);
+                    }
+                    if (first instanceof Value.Known(long one) && second instanceof Value.Known(long other)) {
+                        return type.fit(operation.applyAsLong(one, other));
+                    }
+                    return second.equals(absorbing) || first instanceof Value.Known ? second : first;
+                },
+                location);
+    }
+
+    private static DataType wider(DataType one, DataType other) {
+        if (!one.isTracked() || !other.isTracked()) {
+            return one.isTracked() ? other : one;
+        }
+        if (one.isGeneric() || other.isGeneric()) {
+            return one.isGeneric() ? other : one;
+        }
+        return other.equals(DataType.TIME) || other.bits() > one.bits() ? other : one;
+    }
+
+    private static LongBinaryOperator operation(String operator) {
+        return switch (operator) {
+            case "+" -> (a, b) -> a + b;
+            case "-" -> (a, b) -> a - b;
+            case "*" -> (a, b) -> a * b;
+            case "/" -> (a, b) -> a / b;
+            case "MOD" -> (a, b) -> a % b;
+            case "AND" -> (a, b) -> a & b;
+            case "OR" -> (a, b) -> a | b;
+            case "XOR" -> (a, b) -> a ^ b;
+            case "MIN" -> Math::min;
+            case "MAX" -> Math::max;
+            case "SHL" -> (a, b) -> b >= Long.SIZE ? 0 : a << b;
+            case "SHR" -> (a, b) -> b >= Long.SIZE ? 0 : a >>> b;
+            case "=" -> (a, b) -> a == b ? 1 : 0;
+            case "<>" -> (a, b) -> a != b ? 1 : 0;
+            case "<" -> (a, b) -> a < b ? 1 : 0;
+            case ">" -> (a, b) -> a > b ? 1 : 0;
+            case "<=" -> (a, b) -> a <= b ? 1 : 0;
+            case ">=" -> (a, b) -> a >= b ? 1 : 0;
+            default -> throw new IllegalArgumentException(operator);
+        };
+    }
+
+    /** The arguments are still evaluated, since that may fail. */
+    private static StTerm untrackedOf(DataType type, DataType cause, List<StTerm> arguments, Location location) {
+        return new StTerm(
+                type,
+                store -> {
+                    for (StTerm argument : arguments) {
+                        var _ = argument.code().apply(store);
+                    }
+                    return cause.untracked();
+                },
+                location);
+    }
+
+    /** The name must be a {@link #isFunction function}. */
+    static StTerm call(String name, List<StTerm> arguments, Location location) {
+        if (OF_REALS.contains(name) || OF_STRINGS.contains(name)) {
+            DataType type = DataType.named(OF_REALS.contains(name) ? "REAL" : "STRING");
+            return untrackedOf(type, type, arguments, location);
+        }
+        String operator = OPERATORS.get(name);
+        int wanted = operator == null ? ARGUMENTS.getOrDefault(name, 1) : 2;
+        boolean takesMore = operator != null && !COMPARISONS.contains(operator);
+        if (arguments.size() < wanted || (arguments.size() > wanted && !takesMore)) {
+            throw new ModelException(location, "not supported: %s with %s arguments".formatted(name, arguments.size()));
+        }
+        if (operator != null) {
+            return arguments.stream()
+                    .reduce((left, right) -> binary(operator, left, right, location))
+                    .orElseThrow();
+        }
+        StTerm first = arguments.getFirst();
+        return switch (name) {
+            case "NOT" -> not(first, location);
+            case "MOVE" -> first;
+            case "ABS" -> {
+                StTerm zero = StTerm.constant(DataType.ANY_INT, Value.ZERO, location);
+                yield select(binary("<", first, zero, location), first, binary("-", zero, first, location));
+            }
+            case "SEL" -> select(first, arguments.get(1), arguments.get(2));
+            case "LIMIT" ->
+                binary("MIN", binary("MAX", first, arguments.get(1), location), arguments.get(2), location);
+            case "SHL", "SHR" ->
+                converted(binary(name, converted(first, DataType.ANY_INT), converted(arguments.get(1), DataType.ANY_INT), location), first.type());
+            default -> converted(first, DataType.named(name.substring(name.lastIndexOf('_') + 1)));
+        };
+    }
+
+    private static StTerm select(StTerm choice, StTerm ifFalse, StTerm ifTrue) {
+        return new StTerm(
+                wider(ifFalse.type(), ifTrue.type()),
+                store -> {
+                    Value chosen = choice.look(store);
+                    return chosen instanceof Value.Known(long number)
+                            ? (number == 0 ? ifFalse : ifTrue).code().apply(store)
+                            : chosen;
+                },
+                choice.location());
+    }
+
+    private static StTerm converted(StTerm term, DataType type) {
+        return type.isTracked()
+                ? new StTerm(type, store -> type.fit(term.look(store)), term.location())
+                : untrackedOf(type, type, List.of(term), term.location());
+    }
+}

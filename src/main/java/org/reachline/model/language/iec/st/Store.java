@@ -1,0 +1,92 @@
+package org.reachline.model.language.iec.st;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.ModelException;
+
+/**
+ * The variables during one reaction. It asks for a cell's earlier value only when that matters, so the reaction stands for all
+ * states that agree on what it has {@link #reads read}. Not thread-safe.
+ */
+public final class Store {
+    /** So many deliveries, ECC transitions and turns of loops count as a reaction that never ends. */
+    private static final int MOST_WORK = 20_000;
+
+    /** The earlier values that were looked at, in that order. */
+    public final Map<Cell, Value> reads = new LinkedHashMap<>();
+
+    /** The present values of the cells that were assigned. */
+    public final Map<Cell, Value> writes = new LinkedHashMap<>();
+
+    private final Function<Cell, Value> earlier;
+    private int work;
+
+    public Store(Function<Cell, Value> earlier) {
+        this.earlier = earlier;
+    }
+
+    /** Returns a cell's present value without looking at it. */
+    public Value get(Cell cell) {
+        Value written = writes.get(cell);
+        return written != null ? written : cell.kind == Cell.Kind.TEMPORARY ? Value.ZERO : new Value.Earlier(cell);
+    }
+
+    /** Returns a known or an untracked value. */
+    public Value look(Value value) {
+        return value instanceof Value.Earlier(Cell cell) ? reads.computeIfAbsent(cell, earlier) : value;
+    }
+
+    /** Returns the number that a value is. Throws {@link ModelException}, with what it decides, if that is not tracked. */
+    public long number(Value value, String decided, Location location) {
+        return switch (look(value)) {
+            case Value.Known(long number) -> number;
+            case Value.Untracked(String what) ->
+                throw new ModelException(location, "not supported: " + decided + " depends on " + what);
+            case Value.Earlier _ -> throw new IllegalStateException();
+        };
+    }
+
+    public void put(Cell cell, Value value, Location location) {
+        Cell.Range range = cell.range;
+        if (range == null && value instanceof Value.Earlier(Cell source) && source.type.equals(cell.type)) {
+            writes.put(cell, value);
+            return;
+        }
+        Value held = cell.type.isTracked() ? cell.type.fit(look(value)) : cell.type.untracked();
+        if (range != null) {
+            long number = number(held, "the range of " + cell.name, location);
+            if (number < range.least() || number > range.greatest()) {
+                throw new RuntimeFault(
+                        RuntimeFault.Kind.OUT_OF_RANGE,
+                        "%s becomes %s, outside %s..%s".formatted(cell.name, number, range.least(), range.greatest()),
+                        location);
+            }
+        }
+        writes.put(cell, held);
+    }
+
+    /** Assigns a whole variable. What the source lacks is not tracked. */
+    public void copy(Variable source, Variable target) {
+        for (int index = 0; index < target.cells().size(); index++) {
+            put(
+                    target.cells().get(index),
+                    index < source.cells().size()
+                            ? get(source.cells().get(index))
+                            : source.type().untracked(),
+                    target.location());
+        }
+    }
+
+    /** Counts one piece of work, and throws {@link RuntimeFault} once there has been too much. */
+    public void spend(Location location) {
+        if (++work > MOST_WORK) {
+            throw new RuntimeFault(RuntimeFault.Kind.ENDLESS_REACTION, "the reaction does not end", location);
+        }
+    }
+
+    public int work() {
+        return work;
+    }
+}

@@ -1,0 +1,53 @@
+package org.reachline.model.language.iec.st;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
+
+/**
+ * A declared variable or constant.
+ *
+ * @param cells one for a scalar, one for each element of an array, and none if its type is not tracked
+ * @param firstIndex null unless it is a tracked array
+ */
+public record Variable(
+        String name, DataType declared, List<Cell> cells, @Nullable Long firstIndex, Location location) {
+    private static final int LONGEST_ARRAY = 256;
+
+    /** Takes the bounds of an array, or null for a scalar. A longer array than {@value #LONGEST_ARRAY} is not tracked. */
+    public static Variable of(String name, Cell.Kind kind, DataType type, Cell.@Nullable Range bounds, Location location) {
+        if (!type.isTracked()) {
+            return new Variable(name, type, List.of(), null, location);
+        }
+        if (bounds == null) {
+            return new Variable(name, type, List.of(new Cell(name, kind, type, location)), null, location);
+        }
+        long last = bounds.greatest() - bounds.least();
+        if (last < 0 || last >= LONGEST_ARRAY) {
+            return of(name, kind, DataType.named("ARRAY"), null, location);
+        }
+        List<Cell> cells = IntStream.rangeClosed(0, (int) last)
+                .mapToObj(offset -> new Cell(name + "[" + (bounds.least() + offset) + "]", kind, type, location))
+                .toList();
+        return new Variable(name, type, cells, bounds.least(), location);
+    }
+
+    /** A generic variable has the type that its wiring has given it. */
+    public DataType type() {
+        return cells.isEmpty() ? declared : cells.getFirst().type;
+    }
+
+    /** Returns one of the same name and shape, with new cells of another kind. */
+    public Variable like(Cell.Kind kind) {
+        List<Cell> others = cells.stream()
+                .map(cell -> {
+                    Cell other = new Cell(cell.name, kind, cell.type, cell.location);
+                    other.initial = cell.initial;
+                    other.range = cell.range;
+                    return other;
+                })
+                .toList();
+        return new Variable(name, declared, others, firstIndex, location);
+    }
+}

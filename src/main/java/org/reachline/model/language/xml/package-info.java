@@ -1,0 +1,2 @@
+/** Opens XML documents safely, for the readers of all formats that use it. */
+package org.reachline.model.language.xml;

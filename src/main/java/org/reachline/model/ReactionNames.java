@@ -38,6 +38,21 @@ public final class ReactionNames {
         return "ECC.enters." + state;
     }
 
+    /** Names the place that is marked after a fault. */
+    public static String fault(String kind) {
+        return "fault." + kind;
+    }
+
+    /** Takes the full name of one of a controller's places. */
+    public static boolean isFault(String place) {
+        return place.matches(".*\\.fault\\.[a-z]+(_[a-z]+)+");
+    }
+
+    /** Takes the full name of one of a controller's places. */
+    public static boolean isEccState(String place) {
+        return place.contains(".ECC.");
+    }
+
     /** Takes a full name. */
     public static boolean isGenerated(String name) {
         return name.contains(".~") && GENERATED.matcher(name).matches();
@@ -63,9 +78,11 @@ public final class ReactionNames {
                 .toList();
     }
 
-    /** Writes a transition's full name for people. */
+    /** Writes a full name for people. An auxiliary one stands for its instance. */
     public static String spelled(String name) {
-        return told(name).map(told -> told.instance() + ": " + told.story()).orElse(name);
+        return told(name)
+                .map(told -> told.instance() + ": " + told.story())
+                .orElseGet(() -> isGenerated(name) ? name.substring(0, name.indexOf(".~")) : name);
     }
 
     /** Says what it means that a transition never fires, if that marks a part of an ECC. */

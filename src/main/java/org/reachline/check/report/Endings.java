@@ -1,5 +1,7 @@
 package org.reachline.check.report;
 
+import java.util.Set;
+import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,11 +51,13 @@ public final class Endings {
         }
         if (counterexample.endsInTimeLock()) {
             List<Transition> loop = new TimeLockSearch(model, new Interpreter(model)).loopFrom(end);
+            Set<String> shown = Set.copyOf(ReactionNames.shown(loop.stream().map(Transition::name).toList()));
             return loop.isEmpty()
                     ? List.of("steps go on for ever in no time, in a loop that is too long to list")
                     : loop.stream()
+.filter(transition -> shown.contains(transition.name()))
                             .map(transition ->
-                                    transition.location() + ": " + transition.name() + " fires for ever, in no time")
+                                    transition.location() + ": " + ReactionNames.spelled(transition.name()) + " fires for ever, in no time")
                             .toList();
         }
         return switch (counterexample.kind()) {
@@ -131,11 +135,12 @@ public final class Endings {
     }
 
     private static String within(String instance, String reason) {
-        return reason.startsWith(instance + ".") ? reason.substring(instance.length() + 1) : reason;
+        return reason.startsWith(instance + ".") || reason.startsWith(instance + " ") ? reason.substring(instance.length() + 1) : reason;
     }
 
     private static String tokens(Stream<Integer> places, Configuration configuration, State state) {
         String tokens = places.distinct()
+.filter(place -> !ReactionNames.isGenerated(configuration.places().get(place).name()))
                 .map(place -> configuration.places().get(place).name() + " = " + state.marking()[place])
                 .collect(Collectors.joining(", "));
         return tokens.isEmpty() ? "" : " with " + tokens;

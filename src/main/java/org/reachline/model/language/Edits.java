@@ -2,6 +2,7 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.model.ReactionNames;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableTable;
@@ -64,6 +65,16 @@ public record Edits(List<String> modules, List<String> descriptions) {
             if (!changes.isEmpty()) {
                 modules.add(title.name());
             }
+            Set<String> reactions = reactionsOf(is);
+            if (!reactions.isEmpty()) {
+                Set<String> earlier = reactionsOf(was);
+                Sets.difference(reactions, earlier).forEach(story -> lines.add(title.name() + ": added the reaction " + story));
+                Sets.difference(earlier, reactions).forEach(story -> lines.add(title.name() + ": removed the reaction " + story));
+                if (reactions.equals(earlier) && !changes.isEmpty()) {
+                    lines.add(title.name() + ": changed its function blocks");
+                }
+                continue;
+            }
             was.localNames().stream()
                     .filter(name -> renames.contains(title.name(), name))
                     .forEach(name ->
@@ -72,6 +83,14 @@ public record Edits(List<String> modules, List<String> descriptions) {
         }
         lines.addAll(changes(before.outside(), renames, after.outside()));
         return new Edits(List.copyOf(modules), shortened(lines, mostDescriptions));
+    }
+
+    /** Returns the stories of a module that was made from function blocks. Its statements would tell the user nothing. */
+    private static Set<String> reactionsOf(Definition module) {
+        return module.localNames().stream()
+                .flatMap(name -> ReactionNames.told("module." + name).stream())
+                .map(ReactionNames.Told::story)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** Pairs the names that went with those that came, if they are as many. That is a guess, which is kept if it explains more. */

@@ -1,5 +1,6 @@
 package org.reachline.semantics.warning;
 
+import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,9 @@ record Obstacles(
      * has.
      */
     List<String> of(Instance instance) {
+        if (ExecutionRules.isController(configuration, instance)) {
+            return List.of(ofController(instance));
+        }
         List<Transition> nearest = nearest(instance);
         if (nearest.isEmpty()) {
             List<String> marked = instance.places().stream()
@@ -38,6 +42,19 @@ record Obstacles(
             reasons.add("and " + (nearest.size() - MOST_ITEMS) + " more transitions");
         }
         return reasons;
+    }
+
+    /** The transitions of function blocks are cases of reactions, so their states tell more. */
+    private String ofController(Instance instance) {
+        List<String> marked = instance.places().stream()
+                .filter(place -> state.marking()[place] > 0)
+                .map(this::name)
+                .toList();
+        List<String> faults = marked.stream().filter(ReactionNames::isFault).toList();
+        List<String> states = marked.stream().filter(ReactionNames::isEccState).toList();
+        return faults.isEmpty()
+                ? instance.path() + " waits for an event that it reacts to" + (states.isEmpty() ? "" : ", in " + Phrases.list(states, "and"))
+                : instance.path() + " has stopped at " + Phrases.list(faults, "and");
     }
 
     /** Whether an instance holds tokens that nothing the other instances do could move. */
@@ -176,7 +193,7 @@ record Obstacles(
 
     private String event(List<Integer> drivers) {
         List<String> names = drivers.stream()
-                .map(driver -> configuration.transitions().get(driver).name())
+                .map(driver -> ReactionNames.spelled(configuration.transitions().get(driver).name())).distinct()
                 .toList();
         return names.isEmpty() ? "an event input that is not connected" : "an event from " + Phrases.list(names, "or");
     }
@@ -194,6 +211,6 @@ record Obstacles(
     }
 
     private String name(int place) {
-        return configuration.places().get(place).name();
+        return ReactionNames.spelled(configuration.places().get(place).name());
     }
 }

@@ -103,6 +103,7 @@ public final class Rewording {
                 subjects.stream()
                         .flatMap(subject ->
                                 SelfAnswers.of(parsed.model(), properties.get(subject.name()), _ -> true).stream());
+            case EXECUTION_RULES -> subjects.stream().map(_ -> warning);
             case ZERO_TIME_CYCLE, TIME_LOCK_UNDECIDED ->
                 subjects.isEmpty() ? Stream.empty() : Stream.of(inConfigurations(warning, subjects));
         };

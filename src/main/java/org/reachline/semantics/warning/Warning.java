@@ -64,7 +64,8 @@ public record Warning(Kind kind, Location location, String message, List<Subject
         VACUOUS_PROPERTY,
         NOT_KEPT,
         ABSENT_PLACE,
-        ANSWERS_ITSELF;
+        ANSWERS_ITSELF,
+        EXECUTION_RULES;
 
         /** Returns what waives warnings of this kind. */
         public Allowance allowance() {

@@ -85,7 +85,8 @@ public final class Warnings {
                         warnings.neverEntered(),
                         warnings.neverFired(),
                         warnings.vacuous(parsed.properties(), vacuous),
-                        warnings.switchOnly())
+                        warnings.switchOnly(),
+ExecutionRules.of(parsed.model(), index -> warnings.judges(Kind.EXECUTION_RULES, index)))
                 .flatMap(Warnings::capped)
                 .toList();
     }

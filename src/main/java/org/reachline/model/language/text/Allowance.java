@@ -26,6 +26,7 @@ public enum Allowance {
     NOT_KEPT,
     ABSENT_PLACE,
     ANSWERS_ITSELF,
+    EXECUTION_RULES,
     /** To allow it accepts an undecided {@link #NO_TIME_LOCK}. To deny it changes nothing, since that is no pass. */
     TIME_LOCK_UNDECIDED;
 

@@ -2,6 +2,7 @@ package org.reachline.model.language.iec.net;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -40,17 +41,19 @@ final class CellPlaces {
 
     private final SetMultimap<Copy, Name> copying = LinkedHashMultimap.create();
 
-    CellPlaces(NetMembers net, Map<Cell, List<Value>> values, Map<Cell, Ecc> charts) {
+    /** A variable that never changes is shown only if it is among the observed cells. */
+    CellPlaces(NetMembers net, Map<Cell, List<Value>> values, Map<Cell, Ecc> charts, Set<Cell> observed) {
         this.net = net;
         this.values = values;
-        values.forEach((cell, held) -> holdings.put(cell, declare(cell, held, charts)));
+        values.forEach((cell, held) -> holdings.put(cell, declare(cell, held, charts, cell.kind == Cell.Kind.VARIABLE && (held.size() > 1 || observed.contains(cell)))));
     }
 
-    private Map<Value, Holding> declare(Cell cell, List<Value> held, Map<Cell, Ecc> charts) {
+    private Map<Value, Holding> declare(Cell cell, List<Value> held, Map<Cell, Ecc> charts, boolean isShownVariable) {
         Map<Value, Holding> places = new HashMap<>();
         boolean isNumber = cell.kind == Cell.Kind.VARIABLE || cell.kind == Cell.Kind.CONNECTION;
         if (isNumber && held.stream().allMatch(value -> value instanceof Value.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
-            Name place = net.place(cell.kind == Cell.Kind.VARIABLE ? net.name(cell.name, cell.location) : net.auxiliary(), number(cell.initial));
+            // The port of an input has taken its name.
+            Name place = net.place(isShownVariable ? net.name(net.has(cell.name) ? cell.name + ".sampled" : cell.name, cell.location) : net.auxiliary(), number(cell.initial));
             long highest = held.stream().mapToLong(CellPlaces::number).max().orElseThrow();
             held.forEach(value -> places.put(value, new Holding(place, number(value), number(value) == highest)));
             return places;
@@ -64,8 +67,7 @@ final class CellPlaces {
                 case TIMER -> value.equals(Value.ZERO)
                         ? net.auxiliary()
                         : net.name((cell.name.isEmpty() ? "" : cell.name + ".") + "running" + (held.size() > 2 ? "_" + cell.type.spell(value) : ""), cell.location);
-                case VARIABLE -> net.name(cell.name + "=" + cell.type.spell(value), cell.location);
-                default -> net.auxiliary();
+                default -> isShownVariable ? net.name(cell.name + "=" + cell.type.spell(value), cell.location) : net.auxiliary();
             };
             places.put(value, new Holding(net.place(name, value.equals(cell.initial) ? 1 : 0), 1, true));
         }

@@ -65,7 +65,7 @@ public final class ControllerNet {
         ports = hasPlant ? new PlantPorts(net, controller.boundary()) : null;
         Map<Cell, Ecc> charts = new HashMap<>();
         controller.blocks().forEach(block -> Optional.ofNullable(block.ecc).ifPresent(ecc -> charts.put(ecc.current(), ecc)));
-        places = new CellPlaces(net, behaviour.values(), charts);
+        places = new CellPlaces(net, behaviour.values(), charts, observed(controller, false, mentioned));
         checks = new DefaultChecks(net);
         unstarted = net.place(net.auxiliary(), 1);
         ready = net.place(net.auxiliary(), 0);
@@ -204,6 +204,7 @@ public final class ControllerNet {
                 .filter(read -> read.getKey().isChosen() && read.getValue() instanceof Value.Known)
                 .map(read -> read.getKey().name + "=" + read.getKey().type.spell(read.getValue()))
                 .collect(joining(", "));
-        return cause + (inputs.isEmpty() ? "" : " (" + inputs + ")") + (found.story().isEmpty() ? "" : ": " + found.story());
+        String story = found.story().startsWith(cause + " ") ? found.story().substring(cause.length() + 1) : found.story();
+        return cause + (inputs.isEmpty() ? "" : " (" + inputs + ")") + (story.isEmpty() ? "" : ": " + story);
     }
 }

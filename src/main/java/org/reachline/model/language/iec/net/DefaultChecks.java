@@ -35,7 +35,7 @@ final class DefaultChecks {
     DefaultChecks(NetMembers net) {
         this.net = net;
         for (RuntimeFault.Kind kind : RuntimeFault.Kind.values()) {
-            Name place = net.place(net.name("fault." + kind.name().toLowerCase(Locale.ROOT), net.location), 0);
+            Name place = net.place(net.name(ReactionNames.fault(kind.name().toLowerCase(Locale.ROOT)), net.location), 0);
             faults.put(kind, place);
             net.all.add(new Member.Invariant(
                     new Name(kind.invariant, net.location), new Expression.Not(new Expression.Marked(NetMembers.path(place)))));

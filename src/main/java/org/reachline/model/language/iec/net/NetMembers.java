@@ -38,6 +38,10 @@ final class NetMembers {
         return new Name(name, declared);
     }
 
+    boolean has(String name) {
+        return names.contains(name);
+    }
+
     /** Returns a name that no report shows. */
     Name auxiliary() {
         return new Name(ReactionNames.auxiliary(++auxiliaries), location);

@@ -33,7 +33,7 @@ public record Case(
     }
 
     Case failing(RuntimeFault failure) {
-        String end = (story.isEmpty() ? "" : story + ", ") + failure.getMessage();
+        String end = (story.isEmpty() ? "" : story + ": ") + failure.getMessage();
         return new Case(cause, reads, Map.of(), expired, taken, List.of(), end, failure.kind);
     }
 }

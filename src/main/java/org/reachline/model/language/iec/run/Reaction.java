@@ -65,9 +65,14 @@ public final class Reaction {
     public void finish() {
         while (!queue.isEmpty()) {
             Event event = queue.remove();
-            store.spend(event.location);
             deliveries.accept(event);
-            deliver(event);
+            try {
+                store.spend(event.location);
+                deliver(event);
+            } catch (RuntimeFault fault) {
+                story.add(() -> "at " + event.path());
+                throw fault;
+            }
         }
     }
 
@@ -156,8 +161,8 @@ public final class Reaction {
                     .orElse(null);
             store.writes.remove(event.occurs);
             if (next == null) {
-                if (first && block.parent == null) {
-                    story.add(() -> "ignored in " + source.name());
+                if (first) {
+                    story.add(() -> (block.parent == null ? "" : event.path() + " ") + "ignored in " + source.name());
                 }
                 return;
             }

@@ -12,6 +12,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Comparing a revision with an old model](comparing-with-an-old-model.md)
 - [The gate's contract](the-gates-contract.md)
 - [Tool data in PNML that the reader does not know](unknown-tool-data.md)
+- [Reading IEC 61499](reading-iec-61499.md)
 - [Generating realistic models of a wanted size](sizing-generated-models.md)
 
 ## Reuse and the choice of method

@@ -85,6 +85,12 @@ public final class ReactionNames {
                 .orElseGet(() -> isGenerated(name) ? name.substring(0, name.indexOf(".~")) : name);
     }
 
+    /** Writes the transitions of a step or a cycle for people. Auxiliary ones are left out, unless there are no others. */
+    public static List<String> spelled(List<String> fired) {
+        List<String> shown = shown(fired);
+        return (shown.isEmpty() ? fired : shown).stream().map(ReactionNames::spelled).toList();
+    }
+
     /** Says what it means that a transition never fires, if that marks a part of an ECC. */
     public static Optional<String> unused(String name) {
         Matcher transition = ECC_TRANSITION.matcher(name);

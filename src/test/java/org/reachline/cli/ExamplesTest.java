@@ -42,7 +42,7 @@ class ExamplesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"tutorial.md", "language.md"})
+    @ValueSource(strings = {"tutorial.md", "language.md", "iec61499.md"})
     void quotedModelTextIsFromTheExamples(String page) throws IOException {
         StringBuilder examples = new StringBuilder();
         try (Stream<Path> files = Files.walk(Path.of("examples"))) {
@@ -54,11 +54,12 @@ class ExamplesTest {
     }
 
     /** In a transcript, "..." stands for any output. */
-    @Test
-    void theTutorialsCommandsPrintWhatItShows() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"tutorial.md", "iec61499.md"})
+    void theTutorialsCommandsPrintWhatItShows(String page) throws IOException {
         List<String> transcripts = Splitter.on("$ ./reachline ")
                 .omitEmptyStrings()
-                .splitToList(String.join("", blocks("tutorial.md", "console")));
+                .splitToList(String.join("", blocks(page, "console")));
         assertThat(transcripts).isNotEmpty();
         for (String transcript : transcripts) {
             String command = transcript.lines().findFirst().orElseThrow();

@@ -48,7 +48,7 @@ public record Step(
         if (entry == null) {
             return "(start)";
         }
-        return entry.fire() == null ? "switch " + entry.switchName() : ReactionNames.shown(entry.fire()).stream().map(ReactionNames::spelled).collect(Collectors.joining(", "));
+        return entry.fire() == null ? "switch " + entry.switchName() : String.join(", ", ReactionNames.spelled(entry.fire()));
     }
 
     private static Map<String, Integer> marked(Model model, State state) {

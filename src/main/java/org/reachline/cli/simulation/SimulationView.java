@@ -1,5 +1,6 @@
 package org.reachline.cli.simulation;
 
+import org.reachline.model.ReactionNames;
 import java.io.PrintWriter;
 import java.util.List;
 import org.reachline.check.Counterexample;
@@ -93,7 +94,7 @@ record SimulationView(SimulatedRun run, PrintWriter out) {
                                 model.configurations()
                                         .get(model.switches().get(index).target())
                                         .name())
-                : String.join(", ", entry(choice).names());
+                : String.join(", ", ReactionNames.spelled(entry(choice).names()));
     }
 
     Counterexample.Entry entry(Choice choice) {

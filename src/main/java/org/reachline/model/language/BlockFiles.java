@@ -1,5 +1,8 @@
 package org.reachline.model.language;
 
+import org.reachline.model.language.syntax.FileParser;
+import org.reachline.model.Property;
+import org.reachline.model.language.syntax.NameScan;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.charset.StandardCharsets;
@@ -25,9 +28,6 @@ import org.reachline.model.language.syntax.Statement;
 
 /** Reads the controllers among the files of {@link Sources}. Not thread-safe. */
 final class BlockFiles implements TypeFiles {
-    private static final Pattern COMMENT_OR_INDEX = Pattern.compile("#.*+|\\[[^\\[\\].]*+]|\"");
-    private static final Pattern MEMBER_PATH = Pattern.compile("(?:\\s*+\\.\\s*+[\\p{L}\\p{N}_]++){1,20}+");
-
     /** A command reads its model several times. */
     private static final Cache<Reading, List<Statement>> RECENT =
             CacheBuilder.newBuilder().maximumSize(4).softValues().build();
@@ -38,6 +38,9 @@ final class BlockFiles implements TypeFiles {
     private final FileIndex files;
     private final Map<String, XmlNode> roots = new HashMap<>();
 
+    /** The model's {@code .tnces} files, by name. */
+    private final Map<String, byte[]> texts = new HashMap<>();
+
     BlockFiles(FileIndex files) {
         this.sources = files.sources();
         this.files = files;
@@ -46,6 +49,12 @@ final class BlockFiles implements TypeFiles {
     /** Returns the key of the link that leads to the file of an element's type. */
     static String linkOf(XmlNode user) {
         return ImportPaths.join(user.location().file(), "<type " + StLexer.upper(user.get("Type")) + ">");
+    }
+
+    /** Parses one of the model's texts, and keeps it to see what it names in the controllers. */
+    List<Statement> parse(String file, byte[] text) {
+        texts.put(file, text);
+        return FileParser.parse(file, text);
     }
 
     List<Statement> asModel(SourceFile file) {
@@ -60,28 +69,17 @@ final class BlockFiles implements TypeFiles {
         Reading reading = new Reading(sources.withAgainst(null), file.name(), new BlockOptions(options));
         List<Statement> statements = RECENT.getIfPresent(reading);
         if (statements == null) {
-            statements = List.copyOf(form.apply(new BlockReader(rootOf(file), this, reading.options(), mentionedPaths())));
+            statements = List.copyOf(form.apply(new BlockReader(rootOf(file), this, reading.options(), scanNames())));
             RECENT.put(reading, statements);
         }
         return statements;
     }
 
-    /** Returns all that follows any dot of a path in the model's texts and its query, without indices. */
-    private Set<String> mentionedPaths() {
-        Stream<String> texts = sources.files().entrySet().stream()
-                .map(file -> new SourceFile(file.getKey(), file.getValue()))
-                .filter(file -> !file.isXml())
-                .map(file -> new String(file.firstBytes(Limit.TEXT_BYTES.maximum()), StandardCharsets.UTF_8));
-        Set<String> paths = new HashSet<>();
-        Stream.concat(texts, Stream.ofNullable(sources.asked().query()))
-                .flatMap(text -> MEMBER_PATH.matcher(COMMENT_OR_INDEX.matcher(text).replaceAll("")).results())
-                .map(found -> found.group().replaceAll("\\s", ""))
-                .forEach(path -> {
-                    for (int dot = 0; dot >= 0; dot = path.indexOf('.', dot + 1)) {
-                        paths.add(path.substring(dot + 1));
-                    }
-                });
-        return paths;
+    private NameScan scanNames() {
+        NameScan names = new NameScan();
+        texts.forEach(names::add);
+        Optional.ofNullable(sources.asked().query()).ifPresent(query -> names.add(Property.QUERY, query.getBytes(StandardCharsets.UTF_8)));
+        return names;
     }
 
     /** Files that were sent without links are found by their names. */

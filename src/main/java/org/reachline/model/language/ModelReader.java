@@ -197,7 +197,7 @@ public final class ModelReader {
         }
         List<Statement> statements = new ArrayList<>();
         Map<SourceFile, List<String>> controllers = new LinkedHashMap<>();
-        new ImportWalk(files::imported, FileParser::parse).walk(main, statements::add, controllers::put);
+        new ImportWalk(files::imported, blocks::parse).walk(main, statements::add, controllers::put);
         ClockUnit unit = controllers.isEmpty() ? null : new ExpandedText(statements, Map.of()).unit();
         controllers.forEach((file, options) -> statements.addAll(blocks.asModule(file, options, unit)));
         return statements;

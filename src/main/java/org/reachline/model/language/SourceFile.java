@@ -23,6 +23,8 @@ record SourceFile(String name, byte[] stored) {
     private static final Pattern MARKUP = Pattern.compile(
             "(?s)<!--.*?(?:-->|\\z)|<\\?(?:xml\\s|.*?(?:\\?>|\\z))|<(?:[\\w.-]++:)?(?<element>[^\\s/>!][^\\s/>]*+)");
 
+    private static final Pattern EARLY_SPACE = Pattern.compile("\\A((?:\\xEF\\xBB\\xBF)?)(\\s++)(<\\?xml[^>]*+>)");
+
     private static final int PROBE_BYTES = 4096;
 
     /** How far into a file a net's root element is looked for. */
@@ -46,7 +48,9 @@ record SourceFile(String name, byte[] stored) {
     /** Reads a file of IEC 61499. */
     XmlNode blockXml() {
         Limit.BLOCK_BYTES.check(length(Limit.BLOCK_BYTES.maximum() + 1L), name);
-        return read(content -> XmlNode.read(name, content));
+        // Some editors put empty lines before the declaration, where XML allows none.
+        String bytes = EARLY_SPACE.matcher(new String(firstBytes(Limit.BLOCK_BYTES.maximum()), StandardCharsets.ISO_8859_1)).replaceFirst("$1$3$2");
+        return XmlNode.read(name, new ByteArrayInputStream(bytes.getBytes(StandardCharsets.ISO_8859_1)));
     }
 
     /** Returns "" if it has none. */

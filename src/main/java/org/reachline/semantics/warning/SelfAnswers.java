@@ -1,5 +1,6 @@
 package org.reachline.semantics.warning;
 
+import org.reachline.model.ReactionNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ final class SelfAnswers {
                 Warning.Kind.ANSWERS_ITSELF,
                 property.location(),
                 "in property %s, %s is on both sides of 'leads to', so it answers its own wait in no time; to measure a cycle, write 'x leads to x', with 'unless' for an excuse"
-                        .formatted(property.name(), transition),
+                        .formatted(property.name(), ReactionNames.spelled(transition)),
                 List.of(new Warning.Subject(property.name(), null)));
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.semantics.warning;
 
+import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -90,9 +91,7 @@ public final class ZeroTimeCycles {
                                         ? "a cycle that is too long or too far to trace"
                                         : "the cycle of "
                                                 + Phrases.list(
-                                                        cycle.stream()
-                                                                .map(Transition::name)
-                                                                .toList(),
+                                                        ReactionNames.spelled(cycle.stream().map(Transition::name).toList()),
                                                         "and"),
                                 Phrases.list(configurations, "and")),
                 configurations.stream().map(Warning.Subject::of).toList());

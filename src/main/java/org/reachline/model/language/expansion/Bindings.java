@@ -116,9 +116,9 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
     @Override
     public Reference member(Reference path) {
         List<Name> parts = path.parts();
-        for (int first = 1; first < parts.size() - 1 && !site.model.dottedNames.isEmpty(); first++) {
+        for (int first = 1; first < parts.size() - 1; first++) {
+            if (site.model.dottedNames.containsEntry(parts.get(first - 1).array(), parts.get(first).text())) {
             Reference rest = new Reference(parts.subList(first, parts.size()));
-            if (site.model.dottedNames.contains(rest.text())) {
                 return new Reference(Stream.concat(parts.stream().limit(first), Stream.of(new Name(rest.text(), rest.location()))).toList());
             }
         }

@@ -1,5 +1,7 @@
 package org.reachline.model.language.expansion;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -31,8 +33,8 @@ public final class ExpandedText {
     /** The named conditions of the top level, by their name without indices. */
     final ListMultimap<String, Statement.Condition> conditions = ArrayListMultimap.create();
 
-    /** The members of imported function blocks that a formula writes as paths. */
-    final Set<String> dottedNames = new HashSet<>();
+    /** For each instance of a function block, the words with which its dotted names start. */
+    final SetMultimap<String, String> dottedNames = HashMultimap.create();
 
     /** Where the top level's own lines are read. */
     final Site top;
@@ -64,7 +66,7 @@ public final class ExpandedText {
             case Statement.Condition condition ->
                 conditions.put(condition.name().array().text(), condition);
             case Statement.ModuleType module -> modules.declare(module);
-            case Statement.DottedNames(Set<String> names) -> dottedNames.addAll(names);
+            case Statement.DottedNames names -> names.instances().forEach(instance -> dottedNames.putAll(instance, names.groups()));
             case Statement.ImportStandard _ -> modules.importStandard();
             case Statement.Import _,
                     Statement.Configuration _,

@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec;
 
+import com.google.common.collect.Sets;
+import org.reachline.model.language.syntax.NameScan;
 import com.google.common.math.LongMath;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -33,13 +35,15 @@ public final class BlockReader {
 
     private final Controller controller;
     private final Name name;
+    private final Set<String> instances;
     private final Set<String> mentioned;
 
-    /** A variable that no reaction looks at, or an event within, is only kept if its path is among the mentioned ones. */
-    public BlockReader(XmlNode file, TypeFiles types, BlockOptions options, Set<String> mentioned) {
+    /** A variable that no reaction looks at, or an event within, is only kept if the model's texts name it. */
+    public BlockReader(XmlNode file, TypeFiles types, BlockOptions options, NameScan names) {
         controller = Controller.of(file, types, options);
         name = new Name(controller.name(), controller.location());
-        this.mentioned = mentioned;
+        instances = Sets.union(names.instancesOf(name.text()), Set.of(name.text())).immutableCopy();
+        mentioned = names.membersOf(instances);
     }
 
     /** Returns a module with ports, for a model with a unit. */
@@ -79,6 +83,6 @@ public final class BlockReader {
                 .write();
         return List.of(
                 new Statement.ModuleType(name, List.of(), _ -> net.members(), List.of(), new SizeUses(Set.of(), List.of()), 1),
-                new Statement.DottedNames(net.dottedNames()));
+                new Statement.DottedNames(instances, net.groups()));
     }
 }

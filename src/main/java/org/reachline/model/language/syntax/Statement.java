@@ -11,8 +11,12 @@ public sealed interface Statement {
     /** Reads another file, given relative to this one. Each option, for a function block, is a word, a space and a value. */
     record Import(Name path, List<String> options) implements Statement {}
 
-    /** The members of an imported function block whose names have dots, such as {@code door.ECC.Open}. */
-    record DottedNames(Set<String> names) implements Statement {}
+    /**
+     * Says that some instances are function blocks, whose members have dots in their names, as in {@code door.ECC.Open}.
+     *
+     * @param groups what stands before the first dot, such as {@code door}
+     */
+    record DottedNames(Set<String> instances, Set<String> groups) implements Statement {}
 
     /** {@code import standard} */
     record ImportStandard() implements Statement {}

@@ -48,8 +48,8 @@ public final class ControllerNet {
 
     private final SetMultimap<Event, Name> senders = LinkedHashMultimap.create();
 
-    /** The members of a module, and those of their names that have dots. */
-    public record Written(List<Member> members, Set<String> dottedNames) {}
+    /** The members of a module, and what stands before the first dot in their names. */
+    public record Written(List<Member> members, Set<String> groups) {}
 
     /**
      * @param time writes milliseconds in the model's unit
@@ -123,7 +123,7 @@ public final class ControllerNet {
                 .flatMap(block -> (block.kind == Block.Kind.ADAPTER ? block.eventInputs : block.eventOutputs).values().stream())
                 .filter(this::isNamedStep)
                 .forEach(event -> net.marker(net.name(event.path(), event.location), senders.get(event), false));
-        return new Written(List.copyOf(net.all), net.dottedNames());
+        return new Written(List.copyOf(net.all), net.groups());
     }
 
     private boolean isWatched(Event event) {

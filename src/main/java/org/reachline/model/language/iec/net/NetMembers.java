@@ -52,9 +52,9 @@ final class NetMembers {
         return new Name(ReactionNames.telling(++auxiliaries, story), location);
     }
 
-    /** Returns the names that a formula has to write as a path. */
-    Set<String> dottedNames() {
-        return Set.copyOf(names.stream().filter(name -> name.contains(".")).toList());
+    /** Returns what stands before the first dot in any name. */
+    Set<String> groups() {
+        return Set.copyOf(names.stream().filter(name -> name.contains(".")).map(name -> name.substring(0, name.indexOf('.'))).toList());
     }
 
     Name place(Name name, long tokens) {

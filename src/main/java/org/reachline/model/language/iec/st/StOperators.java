@@ -53,7 +53,8 @@ public final class StOperators {
     }
 
     static StTerm binary(String operator, StTerm left, StTerm right, Location location) {
-        DataType operands = wider(left.type(), right.type());
+        DataType common = wider(left.type(), right.type());
+        DataType operands = left.exceeds(common) || right.exceeds(common) ? DataType.ANY_INT : common;
         if (operator.equals("**") || !operands.isTracked()) {
             DataType untracked = operands.isTracked() ? DataType.named("REAL") : operands;
             return untrackedOf(

@@ -1,0 +1,51 @@
+# Reading IEC 61499
+
+Each model was a second copy of a PLC program, kept by hand. A survey of public files and a throwaway converter, both by a model, had fixed the rules against 4diac FORTE 3.0.1, and shown that a step must be a whole reaction: with the queue in the net there were 7.7 times the states at the median.
+No engine has changed. A controller becomes one basic module.
+
+## Finding the cases
+
+A reaction is run on unknown variables, and split only where it looks at one. Which values to try was the open choice.
+
+| Option | Result |
+|---|---|
+| Close each variable's values on its own, as the converter did | It knows nothing of how variables go together, so every counter grows to its limit, and that must be low: 32. |
+| **Search the states without time first** | Only cases that some order of events can reach. A counter is followed to 256 values. It fails on many independent parts, so the closure remains for those. |
+
+Both walk the same decision trees, so the blocks run once for each case. Both are bounded by counted work and not by time, so that all nodes read a file alike. Either starts again when it finds that a further variable matters.
+
+A counter past its limit is a violated invariant, `counters_have_ranges`. Leaving its states out would be a wrong pass, and the search without time cannot tell whether it is reachable.
+An integer from outside without a range is untracked, like a REAL. The converter assumed 0 to 3, which is a guess.
+
+## Timers that expire together
+
+FORTE queues all that are due before it runs any. A guard cannot test that a clock is *not* due, so there is a case for each ordered subset, beside those of single timers. That allows more than FORTE does with an exact clock, but no more than with a real one. Timers whose reactions cannot meet are kept apart. One of the 40 recorded networks still gets 15,939 transitions, and the median 78.
+
+## Names
+
+| Option | Why, or why not |
+|---|---|
+| An instance for each block | Arcs never cross instances, so every write would be a forced transition behind ports. |
+| Run the blocks again along a trace | A stored result, the page and `simulate` would each need the reader. |
+| **One module, with dotted names, and the story in a transition's name** | Every report has it for nothing. A `~` marks what is hidden. |
+
+The price of one module is that composition cannot split a controller. I expected 30 independent toggles to be counted at once. They ran out of 300 MB after 217 s.
+
+A natural number is the tokens of one place, so `CV >= 3` needs no new syntax. A state that is only passed through gets no place: `not ECC.Trip` would otherwise hold although the block trips.
+
+## With a plant
+
+A guard reads the marking before its step. So an event that drove a reaction directly would bring stale data, and so would an output. Each now takes a step of its own.
+I dropped the idea of making the plant wait until the controller is idle: two controllers that send to each other could then deadlock in the model alone. Merging an event that comes twice would lose counts. So four may wait, and a fifth is a finding.
+
+## The parser
+
+Structured Text is parsed by hand, in about 500 lines that compile straight to closures. I know of no well-kept Java library for it. A generator such as ANTLR would still need the grammar and a pass over its tree, and adds a build step and start-up time.
+
+## Held against public files
+
+They belong to others, so the project's tests use files of their own.
+
+- **FORTE's own runs,** 40 random networks for 60 ms each: all deliveries are equal, in order. Each run is also a path of the net, with equal ECC states and variables after every millisecond.
+- **19 public blocks:** the 13 that should be read have the expected findings and the same transitions never taken, and the 6 others are refused for the expected reason.
+  One expectation was the converter's own limit: `EC_Pump` was to ask for a range, but its counter is a USINT, and all its 256 values are now checked.

@@ -1,0 +1,133 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A function block as a module among those of a plant. */
+class ImportedBlocksTest {
+    private static final String CLOCK = """
+            unit 1ms
+            module Clock {
+              output event tick = rise or fall
+              output condition high = up
+              place down = 1, up
+              transition rise : down[100ms, inf] -> up
+              transition fall : up[100ms, inf] -> down
+            }
+            """;
+
+    @TempDir
+    Path folder;
+
+    private BlockCommands commands;
+
+    @BeforeEach
+    void start() {
+        commands = new BlockCommands(folder);
+    }
+
+    @Test
+    void bothSidesSeeTheDataOfAnEventAndOutputsKeepTheirOrder() throws IOException {
+        new BlockXml("Echo").in("REQ IN").out("FIRST Q", "SECOND").vars("Input", "IN BOOL").vars("Output", "Q BOOL")
+                .on("REQ", "Q := IN;", "FIRST", "SECOND", "FIRST").write(folder, "fbt");
+        for (String firing : new String[] {"single", "concurrent"}) {
+            Path model = model("import \"Echo.fbt\" firing " + firing + """
+
+                    module Watch {
+                      input event first, second
+                      input condition q, wanted
+                      place a = 1, b, c, wrong
+                      transition one : a -> b on first
+                      transition two : b -> c on second
+                      transition three : c -> a on first
+                      transition early : a -> wrong on second
+                      transition stale : -> wrong when not wrong and (q and not wanted or wanted and not q) on first
+                      allow never_fires for early, stale
+                    }
+                    configuration C {
+                      instance clock : Clock  instance echo : Echo  instance watch : Watch
+                      connect clock.tick -> echo.REQ  connect clock.high -> echo.IN, watch.wanted
+                      connect echo.FIRST -> watch.first  connect echo.SECOND -> watch.second  connect echo.Q -> watch.q
+                      invariant right : not watch.wrong and (echo.idle implies watch.a)
+                      property answers : clock.tick leads to echo.SECOND within 0
+                    }
+                    deny never_fires""");
+
+            assertThat(commands.check(0, model)).contains("ok");
+        }
+    }
+
+    @Test
+    void timersKeepTheirMillisecondsAndFormulasNameStatesAndVariables() throws IOException {
+        new BlockXml("Count").in("UP").out("FULL").vars("Internal", "N INT").state("Idle", "").state("Adding", "N := N + 1;").state("Full", "N := 0;", "FULL")
+                .go("Idle", "UP", "Adding").go("Adding", "N = 3", "Full").go("Adding", "1", "Idle").go("Full", "UP", "Adding").write(folder, "fbt");
+        new BlockXml("Slow").in("GO DT").out("DONE").vars("Input", "DT TIME").block("wait", "E_DELAY").block("count", "Count")
+                .wire("Event", "GO wait.START", "wait.EO count.UP", "count.FULL DONE").wire("Data", "DT wait.DT").write(folder, "fbt");
+        String plant = """
+                import "Slow.fbt" with range "DT=35ms"
+                configuration C {
+                  instance clock : Clock  instance plc : Slow
+                  connect clock.tick -> plc.GO
+                  invariant small : plc.count.N <= %s and (plc.count.ECC.Full implies plc.count.N == 0)
+                  property delay : clock.tick leads to plc.count.ECC.enters.Adding after 35ms within 35ms
+                }
+                property cycle : plc.count.FULL leads to plc.count.FULL after 300ms within 300ms
+                """;
+
+        assertThat(commands.check(0, model(plant.formatted(2)))).contains("35ms", "300ms");
+        assertThat(commands.check(1, model(plant.formatted(1)))).contains("with plc.count.N = 2").doesNotContain("~");
+        assertThat(commands.check(2, model(plant.formatted("2 and not plc.count.ECC.Adding")))).contains("Adding");
+        assertThat(commands.check(2, model(plant.formatted(2).replace(" with range \"DT=35ms\"", "")))).contains("a timer depends on the input DT");
+    }
+
+    @Test
+    void ioBlocksOfAnApplicationAreItsPorts() throws IOException {
+        new BlockXml("IX").out("IND IN").vars("Output", "IN BOOL").write(folder, "fbt");
+        new BlockXml("QX").in("REQ OUT").vars("Input", "OUT BOOL").write(folder, "fbt");
+        new BlockXml("App").block("button", "IX").block("lamp", "QX").wire("Event", "button.IND lamp.REQ").wire("Data", "button.IN lamp.OUT").write(folder, "sub");
+        Path model = model("""
+                import "App.sub"
+                configuration C {
+                  instance clock : Clock  instance app : App
+                  connect clock.tick -> app.button_IND  connect clock.high -> app.button_IN
+                  property follows : AG (app.idle implies (clock.up and app.lamp_OUT or clock.down and not app.lamp_OUT))
+                  property written : clock.tick leads to app.lamp_REQ within 0
+                }""");
+
+        assertThat(commands.check(0, model)).contains("ok");
+    }
+
+    @Test
+    void aPlantThatSendsWithoutPauseOverflowsTheQueueUnlessItWaitsForIdle() throws IOException {
+        new BlockXml("Sink").in("E").on("E", "").write(folder, "fbt");
+        String plant = """
+                import "Sink.fbt"
+                module Button { input condition free  output event push = press  anytime transition press : -> %s }
+                configuration C { instance button : Button  instance sink : Sink  connect button.push -> sink.E  connect sink.idle -> button.free }
+                """;
+
+        assertThat(commands.check(1, model(plant.formatted("when free or not free")))).contains("sink.no_queue_overflow");
+        assertThat(commands.check(0, model(plant.formatted("when free")))).contains("ok");
+    }
+
+    @Test
+    void anUnchangedBlockIsAnUnchangedModuleAndAnEditIsToldAsAReaction() {
+        Path race = Path.of("examples/iec61499/race/main.tnces");
+        Path fixed = Path.of("examples/iec61499/fixed/main.tnces");
+
+        assertThat(commands.check(0, fixed, "--against", race, "--new-only"))
+                .contains("Sorter: added the reaction PART: logic.PART Returning -> Waiting", "Fixed: every_part_pushed")
+                .doesNotContain("~");
+        assertThat(commands.check(0, fixed)).doesNotContain("not checked before");
+    }
+
+    private Path model(String text) throws IOException {
+        return Files.writeString(folder.resolve("main.tnces"), CLOCK + text);
+    }
+}

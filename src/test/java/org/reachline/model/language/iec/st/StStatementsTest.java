@@ -1,0 +1,114 @@
+package org.reachline.model.language.iec.st;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.ModelException;
+
+class StStatementsTest implements StNames {
+    private static final Location START = new Location("x.fbt", 10, 1);
+
+    private final Map<String, Variable> variables = new HashMap<>();
+
+    StStatementsTest() {
+        Map.of("N", "INT", "I", "INT", "U", "USINT", "W", "WORD", "B", "BOOL", "D", "TIME", "R", "REAL", "S", "STRING")
+                .forEach((name, type) -> variables.put(name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), null, START)));
+        for (String array : new String[] {"A", "C"}) {
+            variables.put(array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(1, 3), START));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            n := 2 + 3 * 4 - -1;                                                         | 15
+            n := -7 / 2 * 10 + -7 MOD 2;                                                 | -31
+            n := 32767; n := n + 1;                                                      | -32768
+            u := 200; n := u + u;                                                        | 144
+            u := 200; i := 200; n := u + i;                                              | 400
+            u := 200; n := u + 1000;                                                     | 1200
+            w := NOT WORD#16#00FF; n := WORD_TO_INT(SHR(w, 8) AND 2#1111_0000);          | 240
+            w.3 := TRUE; w.%X0 := w.3; n := TO_INT(w);                                   | 9
+            d := T#1m_2.5s + TIME#5ms * 2; n := TO_INT(d / 10);                          | 6251
+            b := TRUE OR FALSE AND FALSE; n := SEL(b XOR 1 > 2, 5, 6);                   | 6
+            n := LIMIT(1, 9, 5) + MAX(1, 2, 3) + ABS(-4);                                | 12
+            IF n > 0 THEN n := 1; ELSIF n = 0 THEN n := 2; ELSE n := 3; END_IF           | 2
+            i := 4; CASE i OF 1, 2: n := 1; 3..5: n := 2; n := n + 1; ELSE n := 9; END_CASE; | 3
+            FOR i := 5 TO 1 BY -2 DO n := n + i; END_FOR;                                | 9
+            FOR i := 1 TO 9 DO IF i = 2 THEN CONTINUE; END_IF; IF i = 4 THEN EXIT; END_IF; n := n + i; END_FOR; | 4
+            WHILE n < 5 DO n := n + 2; END_WHILE; RETURN; n := 0;                        | 6
+            REPEAT n := n + 1; UNTIL TRUE END_REPEAT;                                    | 1
+            a := [1, 2(7)]; c := a; a[3] := 0; n := c[1] + c[3] + a[3];                  | 8
+            ALGORITHM x VAR_TEMP t, v : INT := 3; END_VAR n := t + v; END_ALGORITHM      | 6
+            (* n := 1; *) r := SQRT(1.5E3) * n; s := 'it$'s'; /* ; */ n := 4; // n := 5; | 4
+            """)
+    void anAlgorithmComputesWhatTheStandardSays(String text, long result) {
+        Store store = run(text);
+
+        assertThat(store.look(store.get(variables.get("N").cells().getFirst()))).isEqualTo(new Value.Known(result));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            n := 1 / i;                  | DIVISION_BY_ZERO
+            n := 1 MOD i;                | DIVISION_BY_ZERO
+            a[i] := 1;                   | BAD_INDEX
+            WHILE TRUE DO ; END_WHILE;   | ENDLESS_REACTION
+            FOR u := 0 TO 255 DO END_FOR | ENDLESS_REACTION
+            """)
+    void whatWouldFailInARuntimeIsAFault(String text, RuntimeFault.Kind kind) {
+        assertThatThrownBy(() -> run(text)).isInstanceOfSatisfying(RuntimeFault.class, fault -> assertThat(fault.kind).isEqualTo(kind));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            b := r > 1; IF b THEN END_IF | a branch depends on a value of type REAL
+            n := 1 / REAL_TO_INT(r);     | a division depends on a value of type REAL
+            n := mine(1);                | a call of MINE
+            timer(IN := b);              | a call of TIMER
+            n := other;                  | the name OTHER is not declared
+            n := w.%B1;                  | the partial access .%B1
+            n := 16#G;                   | no valid literal
+            IF b THEN n := 1;            | expected a name
+            """)
+    void whatIsNotSupportedIsRefusedByNameAndLine(String text, String cause) {
+        assertThatThrownBy(() -> run("n := 0;\n(*\n*)" + text))
+                .isInstanceOf(ModelException.class)
+                .hasMessageStartingWith("x.fbt:12:")
+                .hasMessageContaining(cause);
+    }
+
+    @Test
+    void deepOrLongExpressionsAreRefusedBeforeTheStackOverflows() {
+        for (String value : new String[] {"(".repeat(50_000), "NOT ".repeat(50_000), "1" + "+1".repeat(50_000), "a[".repeat(50_000)}) {
+            assertThatThrownBy(() -> run("n := " + value)).hasMessageContaining("past the limit");
+        }
+    }
+
+    @Test
+    void aCopyDoesNotLookAtItsValue() {
+        assertThat(run("n := i; c := a; b := FALSE AND u > 0;").reads).isEmpty();
+    }
+
+    private Store run(String text) {
+        Store store = new Store(cell -> cell.initial);
+        StStatements.compile(new StLexer(text, START, true), this).accept(store);
+        return store;
+    }
+
+    @Override
+    public Optional<Variable> variable(String name) {
+        return Optional.ofNullable(variables.get(name));
+    }
+
+    @Override
+    public Optional<Variable> constant(String name) {
+        return Optional.empty();
+    }
+}

@@ -3,7 +3,14 @@ import { element } from "./dom.js";
 
 // A verdict under these options may not be that of the model as written, so they go wherever the model is named.
 export function givenOptions(job) {
-  const { constants = {}, formulas, known_by_name, ignore_tool_data = [], only = [], block_options = [] } = job?.questions ?? {};
+  const {
+    constants = {},
+    formulas,
+    known_by_name,
+    ignore_tool_data = [],
+    only = [],
+    block_options = [],
+  } = job?.questions ?? {};
   return [
     ...Object.entries(constants).map(([name, value]) => `--set ${name}=${value}`),
     ...only.map((name) => `--only ${name}`),

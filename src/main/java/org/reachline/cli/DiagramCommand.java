@@ -2,7 +2,6 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.reachline.cli.option.BlockFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -10,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.export.DiagramDot;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.BlockFlags;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.output.OutputKind;
 import org.reachline.cli.output.SingleOutput;
 import org.reachline.model.Diagram;
 import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.Sources;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

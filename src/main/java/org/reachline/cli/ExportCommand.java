@@ -3,7 +3,6 @@ package org.reachline.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.cli.option.BlockFlags;
 import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -28,6 +27,7 @@ import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.BlockFlags;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.ExportPart;
@@ -64,7 +64,10 @@ final class ExportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(arity = "0..1", paramLabel = "MODEL", description = "A .tnces, .pnml or IEC 61499 file, plain or gzipped.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "MODEL",
+            description = "A .tnces, .pnml or IEC 61499 file, plain or gzipped.")
     private @Nullable Path model;
 
     @Option(names = "--job", paramLabel = "ID", description = "Export the model of this job, instead of a file.")
@@ -162,7 +165,8 @@ final class ExportCommand implements Callable<Integer> {
 
     private Checked check(Path file, GraphVenue graphs, CheckOptions options) {
         try (Checks checks = graphs.open(options.keepingGraph(options.method()))) {
-            Supplier<Sources> sources = Suppliers.memoize(() -> constants.addTo(blocks.addTo(checks.collect(file, blocks.libraries()))));
+            Supplier<Sources> sources =
+                    Suppliers.memoize(() -> constants.addTo(blocks.addTo(checks.collect(file, blocks.libraries()))));
             return new Checked(ProgressLine.await(err(), checks.start(file.toString(), sources)), sources);
         }
     }

@@ -2,7 +2,6 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.reachline.cli.option.BlockFlags;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.BlockFlags;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.IgnoredToolData;

@@ -2,7 +2,6 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.reachline.cli.option.BlockFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +28,7 @@ import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.TraceInput;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.BlockFlags;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;

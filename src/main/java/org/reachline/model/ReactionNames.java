@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  * transition has only the number. No name in a model's text has a tilde.
  */
 public final class ReactionNames {
-    private static final Pattern GENERATED = Pattern.compile("(?<instance>[^~]+)\\.~\\d+(?: (?<story>.*))?", Pattern.DOTALL);
+    private static final Pattern GENERATED =
+            Pattern.compile("(?<instance>[^~]+)\\.~\\d+(?: (?<story>.*))?", Pattern.DOTALL);
     private static final Pattern ECC_TRANSITION = Pattern.compile("([^~]+)\\.ECC\\.([^.]+)->([^.]+)");
     private static final Pattern ECC_ENTRY = Pattern.compile("([^~]+)\\.ECC\\.enters\\.([^.]+)");
 
@@ -74,7 +75,8 @@ public final class ReactionNames {
                 .map(told -> told.instance() + ".")
                 .toList();
         return fired.stream()
-                .filter(name -> told(name).isPresent() || !(isGenerated(name) || telling.stream().anyMatch(name::startsWith)))
+                .filter(name -> told(name).isPresent()
+                        || !(isGenerated(name) || telling.stream().anyMatch(name::startsWith)))
                 .toList();
     }
 
@@ -88,7 +90,8 @@ public final class ReactionNames {
     /** Writes the transitions of a step or a cycle for people. Auxiliary ones are left out, unless there are no others. */
     public static List<String> spelled(List<String> fired) {
         List<String> shown = shown(fired);
-        return (shown.isEmpty() ? fired : shown).stream().map(ReactionNames::spelled).toList();
+        return (shown.isEmpty() ? fired : shown)
+                .stream().map(ReactionNames::spelled).toList();
     }
 
     /** Says what it means that a transition never fires, if that marks a part of an ECC. */
@@ -96,7 +99,10 @@ public final class ReactionNames {
         Matcher transition = ECC_TRANSITION.matcher(name);
         if (transition.matches()) {
             return Optional.of("%s never takes this ECC transition, %s -> %s"
-                    .formatted(transition.group(1), transition.group(2), transition.group(3).replaceFirst("_+$", "")));
+                    .formatted(
+                            transition.group(1),
+                            transition.group(2),
+                            transition.group(3).replaceFirst("_+$", "")));
         }
         return Optional.of(ECC_ENTRY.matcher(name))
                 .filter(Matcher::matches)

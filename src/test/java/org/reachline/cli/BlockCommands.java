@@ -13,7 +13,8 @@ record BlockCommands(Path folder) {
 
     /** Whether a formula is true in the initial state. */
     boolean holds(String formula, Object... arguments) {
-        CommandRun run = run("query", Stream.concat(Stream.of(arguments), Stream.of(formula)).toArray());
+        CommandRun run = run(
+                "query", Stream.concat(Stream.of(arguments), Stream.of(formula)).toArray());
         if (run.exitCode() > 1) {
             throw new AssertionError(run);
         }
@@ -22,7 +23,8 @@ record BlockCommands(Path folder) {
 
     CommandRun run(String command, Object... arguments) {
         return CommandRun.of(Stream.concat(
-                        Stream.of(command, "--data", folder.resolve(".data"), "--threads=1", "--memory=300m"), Stream.of(arguments))
+                        Stream.of(command, "--data", folder.resolve(".data"), "--threads=1", "--memory=300m"),
+                        Stream.of(arguments))
                 .toArray());
     }
 }

@@ -39,7 +39,8 @@ class BlockFilesTest {
         String first = "--library=" + folder.resolve("first");
         String second = "--library=" + folder.resolve("second");
 
-        assertThat(commands.check(2, top)).containsPattern("Top.fbt:\\d+:\\d+: no file defines the type 'my::Setter' of set");
+        assertThat(commands.check(2, top))
+                .containsPattern("Top.fbt:\\d+:\\d+: no file defines the type 'my::Setter' of set");
         assertThat(commands.holds("EF Top.set.N == 1", top, first, second)).isTrue();
         assertThat(commands.holds("EF Top.set.N == 2", top, second, first)).isTrue();
         setter("3").write(project, "fbt");
@@ -62,10 +63,23 @@ class BlockFilesTest {
         Path file = folder.resolve("cluster/cluster.json");
         try {
             CommandRun.clusterUp(folder, 1, ReservedPorts.take(2)).expect(0);
-            String job = CommandRun.of("submit", "--cluster", file, top, "--library", folder.resolve("library"), "--range", "set.N=0..4")
-                    .expect(0).out().strip().replaceFirst("(?s)\\s.*", "");
+            String job = CommandRun.of(
+                            "submit",
+                            "--cluster",
+                            file,
+                            top,
+                            "--library",
+                            folder.resolve("library"),
+                            "--range",
+                            "set.N=0..4")
+                    .expect(0)
+                    .out()
+                    .strip()
+                    .replaceFirst("(?s)\\s.*", "");
 
-            assertThat(CommandRun.of("result", "--cluster", file, "--wait", job).expect(1).out())
+            assertThat(CommandRun.of("result", "--cluster", file, "--wait", job)
+                            .expect(1)
+                            .out())
                     .contains("Top.values_in_range", "set.GO Idle -> OnGO")
                     .doesNotContain("~");
         } finally {
@@ -75,11 +89,17 @@ class BlockFilesTest {
 
     @Test
     void filesAsEditorsSaveThemAreReadAlike() throws IOException {
-        Path file = new BlockXml("Top").in("GO").vars("Output", "N INT").on("GO & N < 3", "N := N + 1; // up\nN := N;").write(project, "fbt");
+        Path file = new BlockXml("Top")
+                .in("GO")
+                .vars("Output", "N INT")
+                .on("GO & N < 3", "N := N + 1; // up\nN := N;")
+                .write(project, "fbt");
         String plain = Files.readString(file);
         for (byte[] content : List.of(
                 plain.getBytes(UTF_8),
-                ("\uFEFF<?xml version='1.0' encoding='utf-8'?>\r\n<!DOCTYPE FBType SYSTEM '../LibraryElement.dtd'>" + plain.replace("\n", "\r\n")).getBytes(UTF_8),
+                ("\uFEFF<?xml version='1.0' encoding='utf-8'?>\r\n<!DOCTYPE FBType SYSTEM '../LibraryElement.dtd'>"
+                                + plain.replace("\n", "\r\n"))
+                        .getBytes(UTF_8),
                 ("\r\n <?xml version='1.0'?>" + plain).getBytes(UTF_8),
                 ("<?xml version='1.0' encoding='UTF-16'?>" + plain).getBytes(UTF_16),
                 plain.replace("&", "&amp;#38;").getBytes(UTF_8))) {
@@ -103,9 +123,15 @@ class BlockFilesTest {
     void aServiceBlockIsRefusedUnlessItIsDeclaredAsIo() throws IOException {
         new BlockXml("Scanner").out("IND OK").vars("Output", "OK BOOL").write(project, "fbt");
         new BlockXml("Gate").in("EI G").vars("Input", "G BOOL").on("EI[G]", "").write(project, "fbt");
-        Path top = new BlockXml("Top").block("scan", "Scanner").block("gate", "Gate").wire("Event", "scan.IND gate.EI").wire("Data", "scan.OK gate.G").write(project, "sub");
+        Path top = new BlockXml("Top")
+                .block("scan", "Scanner")
+                .block("gate", "Gate")
+                .wire("Event", "scan.IND gate.EI")
+                .wire("Data", "scan.OK gate.G")
+                .write(project, "sub");
 
-        assertThat(commands.check(2, top)).containsPattern("Top.sub:\\d+:\\d+: not supported: the service block SCANNER");
+        assertThat(commands.check(2, top))
+                .containsPattern("Top.sub:\\d+:\\d+: not supported: the service block SCANNER");
         assertThat(commands.check(0, top, "--io", "Scanner")).doesNotContain("never takes");
     }
 
@@ -115,16 +141,24 @@ class BlockFilesTest {
         String plain = Files.readString(file);
         for (String[] row : new String[][] {
             {"<ST Text=", "<Other Language='C' Text=", "the algorithm OnGO, which is written in C"},
-            {"<InputVars>", "<InOutVars><VarDeclaration Name='BUF' Type='INT'/></InOutVars><InputVars>", "VAR_IN_OUT BUF"},
+            {
+                "<InputVars>",
+                "<InOutVars><VarDeclaration Name='BUF' Type='INT'/></InOutVars><InputVars>",
+                "VAR_IN_OUT BUF"
+            },
             {"<InternalVars>", "<InternalVars><FB Name='inner' Type='X'/>", "internal block inner"},
             {"Destination='Idle'", "Destination='Gone'", "the state 'Gone' is not declared"}
         }) {
             Files.writeString(file, plain.replace(row[0], row[1]));
 
-            assertThat(commands.check(2, file)).containsPattern("Setter.fbt:\\d+:\\d+: ").contains(row[2]);
+            assertThat(commands.check(2, file))
+                    .containsPattern("Setter.fbt:\\d+:\\d+: ")
+                    .contains(row[2]);
         }
-        assertThat(commands.check(2, new BlockXml("Loop").block("self", "Loop").write(project, "fbt"))).contains("contains itself");
-        assertThat(commands.check(2, setter("1").write(project, "fbt"), "--range", "M=0..1")).contains("no variable 'M'");
+        assertThat(commands.check(2, new BlockXml("Loop").block("self", "Loop").write(project, "fbt")))
+                .contains("contains itself");
+        assertThat(commands.check(2, setter("1").write(project, "fbt"), "--range", "M=0..1"))
+                .contains("no variable 'M'");
     }
 
     @Test
@@ -144,9 +178,14 @@ class BlockFilesTest {
                 </System>""";
         Path file = project.resolve("Plant.sys");
 
-        assertThat(commands.holds("AX (Plant.A.set.N == 4 and Plant.B.set.N == 0)", Files.writeString(file, system.formatted("One")))).isTrue();
-        assertThat(commands.check(2, Files.writeString(file, system.formatted("Two")))).contains("several resources");
-        assertThat(commands.holds("AX A.set.N == 4", file, "--application", "A")).isTrue();
+        assertThat(commands.holds(
+                        "AX (Plant.A.set.N == 4 and Plant.B.set.N == 0)",
+                        Files.writeString(file, system.formatted("One"))))
+                .isTrue();
+        assertThat(commands.check(2, Files.writeString(file, system.formatted("Two"))))
+                .contains("several resources");
+        assertThat(commands.holds("AX A.set.N == 4", file, "--application", "A"))
+                .isTrue();
     }
 
     private static BlockXml top() {

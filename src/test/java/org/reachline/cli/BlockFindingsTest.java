@@ -24,8 +24,13 @@ class BlockFindingsTest {
 
     @Test
     void unusedPartsOfAnEccAreWarnedOfAndTheRulesAreNamed() throws IOException {
-        Path block = new BlockXml("Door").in("REQ OPEN").vars("Input", "OPEN BOOL").on("REQ[OPEN]", "")
-                .state("Jammed", "").go("Idle", "REQ[OPEN]", "Jammed").write(folder, "fbt");
+        Path block = new BlockXml("Door")
+                .in("REQ OPEN")
+                .vars("Input", "OPEN BOOL")
+                .on("REQ[OPEN]", "")
+                .state("Jammed", "")
+                .go("Idle", "REQ[OPEN]", "Jammed")
+                .write(folder, "fbt");
 
         assertThat(commands.check(0, block))
                 .containsPattern("Door.fbt:\\d+:1: warning: Door never takes this ECC transition, Idle -> Jammed")
@@ -35,16 +40,26 @@ class BlockFindingsTest {
 
     @Test
     void aBlockThatCanStopForEverFailsWithATraceInItsOwnNamesThatReplays() throws IOException {
-        Path block = new BlockXml("Door").in("REQ OPEN").out("CNF").vars("Input", "OPEN BOOL").on("REQ[OPEN]", "")
-                .state("Jammed", "", "CNF").go("Idle", "REQ", "Jammed").write(folder, "fbt");
+        Path block = new BlockXml("Door")
+                .in("REQ OPEN")
+                .out("CNF")
+                .vars("Input", "OPEN BOOL")
+                .on("REQ[OPEN]", "")
+                .state("Jammed", "", "CNF")
+                .go("Idle", "REQ", "Jammed")
+                .write(folder, "fbt");
 
         assertThat(commands.check(1, block, "--traces", folder.resolve("traces")))
-                .contains("Door.never_stops in main FAILS", "Door: REQ (OPEN=FALSE): Idle -> Jammed,", "+Door.ECC.Jammed")
+                .contains(
+                        "Door.never_stops in main FAILS", "Door: REQ (OPEN=FALSE): Idle -> Jammed,", "+Door.ECC.Jammed")
                 .doesNotContain("~");
         try (Stream<Path> traces = Files.list(folder.resolve("traces"))) {
-            assertThat(traces).isNotEmpty().allSatisfy(trace -> assertThat(CommandRun.of("replay", block, trace).out())
-                    .contains("Idle -> Jammed")
-                    .doesNotContain("~"));
+            assertThat(traces)
+                    .isNotEmpty()
+                    .allSatisfy(trace -> assertThat(
+                                    CommandRun.of("replay", block, trace).out())
+                            .contains("Idle -> Jammed")
+                            .doesNotContain("~"));
         }
     }
 
@@ -58,7 +73,12 @@ class BlockFindingsTest {
 
     @Test
     void aDivisionByZeroIsOneFindingThatNamesItsInputAndLine() throws IOException {
-        Path block = new BlockXml("Top").in("REQ N").vars("Input", "N INT").vars("Output", "Q INT").on("REQ", "Q := 6 / (N - 2);").write(folder, "fbt");
+        Path block = new BlockXml("Top")
+                .in("REQ N")
+                .vars("Input", "N INT")
+                .vars("Output", "Q INT")
+                .on("REQ", "Q := 6 / (N - 2);")
+                .write(folder, "fbt");
 
         assertThat(commands.check(1, block, "--range", "N=0..3"))
                 .contains("VIOLATES Top.no_division_by_zero", "REQ (N=2)", "(Top.fbt:")
@@ -69,25 +89,41 @@ class BlockFindingsTest {
 
     @Test
     void aCounterMustStayInItsRangeAndNeedsOneIfItTakesManyValues() throws IOException {
-        Path block = new BlockXml("Top").in("UP", "RESET").vars("Output", "N UINT").on("UP[N < 300]", "N := N + 1;").on("RESET", "N := 0;").write(folder, "fbt");
+        Path block = new BlockXml("Top")
+                .in("UP", "RESET")
+                .vars("Output", "N UINT")
+                .on("UP[N < 300]", "N := N + 1;")
+                .on("RESET", "N := 0;")
+                .write(folder, "fbt");
 
         assertThat(commands.check(1, block)).contains("VIOLATES Top.counters_have_ranges");
-        assertThat(commands.check(1, block, "--range", "N=0..299")).contains("VIOLATES Top.values_in_range", "outside 0..299");
+        assertThat(commands.check(1, block, "--range", "N=0..299"))
+                .contains("VIOLATES Top.values_in_range", "outside 0..299");
         assertThat(commands.check(0, block, "--range", "N=0..300")).contains("302 states");
     }
 
     @Test
     void eventsThatGoRoundOrMultiplyAreFaults() throws IOException {
         new BlockXml("Relay").in("I").out("O").on("I", "", "O").write(folder, "fbt");
-        BlockXml top = new BlockXml("Top").in("GO").block("a", "Relay").block("b", "Relay").wire("Event", "GO a.I", "a.O a.I");
+        BlockXml top = new BlockXml("Top")
+                .in("GO")
+                .block("a", "Relay")
+                .block("b", "Relay")
+                .wire("Event", "GO a.I", "a.O a.I");
 
         assertThat(commands.check(1, top.write(folder, "fbt"))).contains("VIOLATES Top.reactions_end");
-        assertThat(commands.check(1, top.wire("Event", "a.O b.I", "b.O a.I").write(folder, "fbt"))).contains("VIOLATES Top.no_queue_overflow");
+        assertThat(commands.check(1, top.wire("Event", "a.O b.I", "b.O a.I").write(folder, "fbt")))
+                .contains("VIOLATES Top.no_queue_overflow");
     }
 
     @Test
     void aTriggerIsTheOnlyEventFromOutside() throws IOException {
-        Path block = new BlockXml("Top").in("A", "B").vars("Output", "N INT").on("A", "N := N + 1;").on("B", "N := 9;").write(folder, "fbt");
+        Path block = new BlockXml("Top")
+                .in("A", "B")
+                .vars("Output", "N INT")
+                .on("A", "N := N + 1;")
+                .on("B", "N := 9;")
+                .write(folder, "fbt");
 
         assertThat(commands.holds("AX AG Top.N == 1", block, "--trigger", "A")).isTrue();
     }

@@ -41,7 +41,12 @@ final class BlockXml {
     BlockXml vars(String group, String... variables) {
         for (String variable : variables) {
             List<String> words = words(variable);
-            add(group + "Vars", "<VarDeclaration Name='%s' Type='%s' InitialValue='%s'/>", words.get(0), words.get(1), words.size() > 2 ? words.get(2) : "");
+            add(
+                    group + "Vars",
+                    "<VarDeclaration Name='%s' Type='%s' InitialValue='%s'/>",
+                    words.get(0),
+                    words.get(1),
+                    words.size() > 2 ? words.get(2) : "");
         }
         return this;
     }
@@ -55,7 +60,9 @@ final class BlockXml {
         add("ECC", "<ECState Name='%s'><ECAction Algorithm='%s'/>", state, algorithm.isEmpty() ? "" : state);
         List.of(outputs).forEach(output -> add("ECC", "<ECAction Output='%s'/>", output));
         add("ECC", "</ECState>");
-        return algorithm.isEmpty() ? this : add("Algorithms", "<Algorithm Name='%s'><ST Text='%s'/></Algorithm>", state, algorithm);
+        return algorithm.isEmpty()
+                ? this
+                : add("Algorithms", "<Algorithm Name='%s'><ST Text='%s'/></Algorithm>", state, algorithm);
     }
 
     BlockXml go(String source, String condition, String target) {
@@ -75,7 +82,10 @@ final class BlockXml {
     BlockXml block(String block, String type, String... parameters) {
         add("Blocks", "<FB Name='%s' Type='%s'>", block, type);
         for (String parameter : parameters) {
-            add("Blocks", "<Parameter Name='%s' Value='%s'/>", Splitter.on('=').splitToList(parameter).toArray(String[]::new));
+            add(
+                    "Blocks",
+                    "<Parameter Name='%s' Value='%s'/>",
+                    Splitter.on('=').splitToList(parameter).toArray(String[]::new));
         }
         return add("Blocks", "</FB>");
     }
@@ -83,7 +93,10 @@ final class BlockXml {
     /** The kind is {@code Event}, {@code Data} or {@code Adapter}. Each connection is a source and a destination. */
     BlockXml wire(String kind, String... connections) {
         for (String connection : connections) {
-            add(kind + "Connections", "<Connection Source='%s' Destination='%s'/>", words(connection).toArray(String[]::new));
+            add(
+                    kind + "Connections",
+                    "<Connection Source='%s' Destination='%s'/>",
+                    words(connection).toArray(String[]::new));
         }
         return this;
     }
@@ -94,7 +107,8 @@ final class BlockXml {
 
     /** The extension tells what it is. A block without states or blocks is a service block. */
     Path write(Path folder, String extension) throws IOException {
-        String root = Map.of("fbt", "FBType", "sub", "SubAppType", "adp", "AdapterType").get(extension);
+        String root = Map.of("fbt", "FBType", "sub", "SubAppType", "adp", "AdapterType")
+                .get(extension);
         String network = extension.equals("sub") ? "SubAppNetwork" : "FBNetwork";
         String body = groups.containsKey("ECC")
                 ? "<BasicFB>" + wrapped("InternalVars", "ECC") + content("Algorithms") + "</BasicFB>"
@@ -102,7 +116,12 @@ final class BlockXml {
         return Files.writeString(
                 Files.createDirectories(folder).resolve(name + "." + extension),
                 "<%s Name='%s'>\n<InterfaceList>%s</InterfaceList>%s</%s>"
-                        .formatted(root, name, wrapped("EventInputs", "EventOutputs", "InputVars", "OutputVars", "Plugs", "Sockets"), body, root));
+                        .formatted(
+                                root,
+                                name,
+                                wrapped("EventInputs", "EventOutputs", "InputVars", "OutputVars", "Plugs", "Sockets"),
+                                body,
+                                root));
     }
 
     private String wrapped(String... names) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,9 +56,8 @@ class ExamplesTest {
     @ParameterizedTest
     @ValueSource(strings = {"tutorial.md", "iec61499.md"})
     void theTutorialsCommandsPrintWhatItShows(String page) throws IOException {
-        List<String> transcripts = Splitter.on("$ ./reachline ")
-                .omitEmptyStrings()
-                .splitToList(String.join("", blocks(page, "console")));
+        List<String> transcripts =
+                Splitter.on("$ ./reachline ").omitEmptyStrings().splitToList(String.join("", blocks(page, "console")));
         assertThat(transcripts).isNotEmpty();
         for (String transcript : transcripts) {
             String command = transcript.lines().findFirst().orElseThrow();

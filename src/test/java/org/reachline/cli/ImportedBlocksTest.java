@@ -34,8 +34,13 @@ class ImportedBlocksTest {
 
     @Test
     void bothSidesSeeTheDataOfAnEventAndOutputsKeepTheirOrder() throws IOException {
-        new BlockXml("Echo").in("REQ IN").out("FIRST Q", "SECOND").vars("Input", "IN BOOL").vars("Output", "Q BOOL")
-                .on("REQ", "Q := IN;", "FIRST", "SECOND", "FIRST").write(folder, "fbt");
+        new BlockXml("Echo")
+                .in("REQ IN")
+                .out("FIRST Q", "SECOND")
+                .vars("Input", "IN BOOL")
+                .vars("Output", "Q BOOL")
+                .on("REQ", "Q := IN;", "FIRST", "SECOND", "FIRST")
+                .write(folder, "fbt");
         for (String firing : new String[] {"single", "concurrent"}) {
             Path model = model("import \"Echo.fbt\" firing " + firing + """
 
@@ -65,10 +70,27 @@ class ImportedBlocksTest {
 
     @Test
     void timersKeepTheirMillisecondsAndFormulasNameStatesAndVariables() throws IOException {
-        new BlockXml("Count").in("UP").out("FULL").vars("Internal", "N INT").state("Idle", "").state("Adding", "N := N + 1;").state("Full", "N := 0;", "FULL")
-                .go("Idle", "UP", "Adding").go("Adding", "N = 3", "Full").go("Adding", "1", "Idle").go("Full", "UP", "Adding").write(folder, "fbt");
-        new BlockXml("Slow").in("GO DT").out("DONE").vars("Input", "DT TIME").block("wait", "E_DELAY").block("count", "Count")
-                .wire("Event", "GO wait.START", "wait.EO count.UP", "count.FULL DONE").wire("Data", "DT wait.DT").write(folder, "fbt");
+        new BlockXml("Count")
+                .in("UP")
+                .out("FULL")
+                .vars("Internal", "N INT")
+                .state("Idle", "")
+                .state("Adding", "N := N + 1;")
+                .state("Full", "N := 0;", "FULL")
+                .go("Idle", "UP", "Adding")
+                .go("Adding", "N = 3", "Full")
+                .go("Adding", "1", "Idle")
+                .go("Full", "UP", "Adding")
+                .write(folder, "fbt");
+        new BlockXml("Slow")
+                .in("GO DT")
+                .out("DONE")
+                .vars("Input", "DT TIME")
+                .block("wait", "E_DELAY")
+                .block("count", "Count")
+                .wire("Event", "GO wait.START", "wait.EO count.UP", "count.FULL DONE")
+                .wire("Data", "DT wait.DT")
+                .write(folder, "fbt");
         String plant = """
                 import "Slow.fbt" with range "DT=35ms"
                 configuration C {
@@ -81,16 +103,25 @@ class ImportedBlocksTest {
                 """;
 
         assertThat(commands.check(0, model(plant.formatted(2)))).contains("35ms", "300ms");
-        assertThat(commands.check(1, model(plant.formatted(1)))).contains("with plc.count.N = 2").doesNotContain("~");
-        assertThat(commands.check(2, model(plant.formatted("2 and not plc.count.ECC.Adding")))).contains("Adding");
-        assertThat(commands.check(2, model(plant.formatted(2).replace(" with range \"DT=35ms\"", "")))).contains("a timer depends on the input DT");
+        assertThat(commands.check(1, model(plant.formatted(1))))
+                .contains("with plc.count.N = 2")
+                .doesNotContain("~");
+        assertThat(commands.check(2, model(plant.formatted("2 and not plc.count.ECC.Adding"))))
+                .contains("Adding");
+        assertThat(commands.check(2, model(plant.formatted(2).replace(" with range \"DT=35ms\"", ""))))
+                .contains("a timer depends on the input DT");
     }
 
     @Test
     void ioBlocksOfAnApplicationAreItsPorts() throws IOException {
         new BlockXml("IX").out("IND IN").vars("Output", "IN BOOL").write(folder, "fbt");
         new BlockXml("QX").in("REQ OUT").vars("Input", "OUT BOOL").write(folder, "fbt");
-        new BlockXml("App").block("button", "IX").block("lamp", "QX").wire("Event", "button.IND lamp.REQ").wire("Data", "button.IN lamp.OUT").write(folder, "sub");
+        new BlockXml("App")
+                .block("button", "IX")
+                .block("lamp", "QX")
+                .wire("Event", "button.IND lamp.REQ")
+                .wire("Data", "button.IN lamp.OUT")
+                .write(folder, "sub");
         Path model = model("""
                 import "App.sub"
                 configuration C {
@@ -112,7 +143,8 @@ class ImportedBlocksTest {
                 configuration C { instance button : Button  instance sink : Sink  connect button.push -> sink.E  connect sink.idle -> button.free }
                 """;
 
-        assertThat(commands.check(1, model(plant.formatted("when free or not free")))).contains("sink.no_queue_overflow");
+        assertThat(commands.check(1, model(plant.formatted("when free or not free"))))
+                .contains("sink.no_queue_overflow");
         assertThat(commands.check(0, model(plant.formatted("when free")))).contains("ok");
     }
 
@@ -122,7 +154,8 @@ class ImportedBlocksTest {
         Path fixed = Path.of("examples/iec61499/fixed/main.tnces");
 
         assertThat(commands.check(0, fixed, "--against", race, "--new-only"))
-                .contains("Sorter: added the reaction PART: logic.PART Returning -> Waiting", "Fixed: every_part_pushed")
+                .contains(
+                        "Sorter: added the reaction PART: logic.PART Returning -> Waiting", "Fixed: every_part_pushed")
                 .doesNotContain("~");
         assertThat(commands.check(0, fixed)).doesNotContain("not checked before");
     }

@@ -1,10 +1,9 @@
 package org.reachline.check.report;
 
-import java.util.Set;
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
@@ -12,6 +11,7 @@ import org.reachline.decide.KeepLoss;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.semantics.interpreter.Interpreter;
@@ -51,13 +51,14 @@ public final class Endings {
         }
         if (counterexample.endsInTimeLock()) {
             List<Transition> loop = new TimeLockSearch(model, new Interpreter(model)).loopFrom(end);
-            Set<String> shown = Set.copyOf(ReactionNames.shown(loop.stream().map(Transition::name).toList()));
+            Set<String> shown = Set.copyOf(
+                    ReactionNames.shown(loop.stream().map(Transition::name).toList()));
             return loop.isEmpty()
                     ? List.of("steps go on for ever in no time, in a loop that is too long to list")
                     : loop.stream()
-.filter(transition -> shown.contains(transition.name()))
-                            .map(transition ->
-                                    transition.location() + ": " + ReactionNames.spelled(transition.name()) + " fires for ever, in no time")
+                            .filter(transition -> shown.contains(transition.name()))
+                            .map(transition -> transition.location() + ": " + ReactionNames.spelled(transition.name())
+                                    + " fires for ever, in no time")
                             .toList();
         }
         return switch (counterexample.kind()) {
@@ -135,12 +136,15 @@ public final class Endings {
     }
 
     private static String within(String instance, String reason) {
-        return reason.startsWith(instance + ".") || reason.startsWith(instance + " ") ? reason.substring(instance.length() + 1) : reason;
+        return reason.startsWith(instance + ".") || reason.startsWith(instance + " ")
+                ? reason.substring(instance.length() + 1)
+                : reason;
     }
 
     private static String tokens(Stream<Integer> places, Configuration configuration, State state) {
         String tokens = places.distinct()
-.filter(place -> !ReactionNames.isGenerated(configuration.places().get(place).name()))
+                .filter(place -> !ReactionNames.isGenerated(
+                        configuration.places().get(place).name()))
                 .map(place -> configuration.places().get(place).name() + " = " + state.marking()[place])
                 .collect(Collectors.joining(", "));
         return tokens.isEmpty() ? "" : " with " + tokens;

@@ -1,10 +1,10 @@
 package org.reachline.check.report;
 
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 
 /** Writes states for people. */
@@ -20,7 +20,9 @@ public final class Markings {
         List<Place> places = model.configurations().get(state.configuration()).places();
         List<String> marked = new ArrayList<>();
         for (int place = 0; place < places.size(); place++) {
-            if (state.marking()[place] > 0 && !ReactionNames.isGenerated(places.get(place).name()) && filter.test(places.get(place).name())) {
+            if (state.marking()[place] > 0
+                    && !ReactionNames.isGenerated(places.get(place).name())
+                    && filter.test(places.get(place).name())) {
                 long clock = state.clocks()[place];
                 marked.add(tokens(state.marking()[place], places.get(place).name())
                         + (clock > 0 ? "@" + model.time(clock) : ""));

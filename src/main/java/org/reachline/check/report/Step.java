@@ -1,7 +1,5 @@
 package org.reachline.check.report;
 
-import java.util.stream.Collectors;
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 
 /**
@@ -48,14 +47,17 @@ public record Step(
         if (entry == null) {
             return "(start)";
         }
-        return entry.fire() == null ? "switch " + entry.switchName() : String.join(", ", ReactionNames.spelled(entry.fire()));
+        return entry.fire() == null
+                ? "switch " + entry.switchName()
+                : String.join(", ", ReactionNames.spelled(entry.fire()));
     }
 
     private static Map<String, Integer> marked(Model model, State state) {
         List<Place> places = model.configurations().get(state.configuration()).places();
         Map<String, Integer> marked = new LinkedHashMap<>();
         for (int place = 0; place < places.size(); place++) {
-            if (state.marking()[place] > 0 && !ReactionNames.isGenerated(places.get(place).name())) {
+            if (state.marking()[place] > 0
+                    && !ReactionNames.isGenerated(places.get(place).name())) {
                 marked.put(places.get(place).name(), state.marking()[place]);
             }
         }

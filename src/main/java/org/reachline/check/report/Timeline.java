@@ -1,7 +1,5 @@
 package org.reachline.check.report;
 
-import java.util.Optional;
-import org.reachline.model.ReactionNames;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Strings;
 import java.io.IOException;
@@ -10,11 +8,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 
 /**

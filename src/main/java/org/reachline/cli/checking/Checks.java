@@ -1,7 +1,7 @@
 package org.reachline.cli.checking;
 
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.model.language.Sources;
 

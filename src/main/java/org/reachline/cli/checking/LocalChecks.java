@@ -2,11 +2,11 @@ package org.reachline.cli.checking;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;

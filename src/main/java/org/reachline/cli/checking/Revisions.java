@@ -2,8 +2,6 @@ package org.reachline.cli.checking;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.function.BiFunction;
-import org.reachline.cli.option.BlockFlags;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -13,9 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.option.BlockFlags;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
 import org.reachline.cli.option.IgnoredToolData;
@@ -78,8 +78,9 @@ public final class Revisions {
         Sources asked = accepted.isEmpty() && only.isEmpty()
                 ? model
                 : model.asking(model.asked().accepting(accepted).confinedTo(only));
-        return ignoredTools.addTo(
-                knownByName.addTo(formulas.addTo(blocks.addTo(asked))).withConstants(ConstantValues.inUnitsOf(model, values)));
+        return ignoredTools.addTo(knownByName
+                .addTo(formulas.addTo(blocks.addTo(asked)))
+                .withConstants(ConstantValues.inUnitsOf(model, values)));
     }
 
     /** Whether each model is checked under several values of its constants. */

@@ -14,10 +14,7 @@ import picocli.CommandLine.Option;
 
 /** The options that say how a controller in IEC 61499 is read. */
 public final class BlockFlags {
-    @Option(
-            names = "--library",
-            paramLabel = "DIR",
-            description = "Where IEC 61499 types are found. May be repeated.")
+    @Option(names = "--library", paramLabel = "DIR", description = "Where IEC 61499 types are found. May be repeated.")
     private List<Path> libraries = new ArrayList<>();
 
     @Option(

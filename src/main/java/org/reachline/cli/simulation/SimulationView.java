@@ -1,6 +1,5 @@
 package org.reachline.cli.simulation;
 
-import org.reachline.model.ReactionNames;
 import java.io.PrintWriter;
 import java.util.List;
 import org.reachline.check.Counterexample;
@@ -13,6 +12,7 @@ import org.reachline.check.report.TextTable;
 import org.reachline.check.report.Wording;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.ReactionNames;
 import org.reachline.semantics.interpreter.Choice;
 
 /** Prints a simulation's steps, its present state and what can happen next. */

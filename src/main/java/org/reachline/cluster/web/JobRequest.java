@@ -52,7 +52,7 @@ record JobRequest(
                 Stream.of(questions.formulas(), questions.query()),
                 questions.ignoreToolData().stream(),
                 questions.only().stream(),
-questions.blockOptions().stream(),
+                questions.blockOptions().stream(),
                 questions.constants().keySet().stream(),
                 sources.against() == null ? Stream.empty() : texts(sources.against()));
     }

@@ -98,7 +98,8 @@ final class BlockCollector {
                 && !element.get("Type").isEmpty()
                 && !links.containsKey(link)) {
             try {
-                Optional<Path> path = search.find(element.get("Type"), Path.of(element.location().file()));
+                Optional<Path> path = search.find(
+                        element.get("Type"), Path.of(element.location().file()));
                 if (path.isPresent()) {
                     SourceFile file = loader.load(path.get());
                     links.put(link, file.name());

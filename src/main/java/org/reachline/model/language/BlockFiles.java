@@ -1,29 +1,24 @@
 package org.reachline.model.language;
 
-import org.reachline.model.language.syntax.FileParser;
-import org.reachline.model.Property;
-import org.reachline.model.language.syntax.NameScan;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
-import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.Property;
 import org.reachline.model.language.iec.BlockReader;
 import org.reachline.model.language.iec.files.BlockOptions;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.StLexer;
+import org.reachline.model.language.syntax.FileParser;
+import org.reachline.model.language.syntax.NameScan;
 import org.reachline.model.language.syntax.Statement;
 
 /** Reads the controllers among the files of {@link Sources}. Not thread-safe. */
@@ -78,7 +73,8 @@ final class BlockFiles implements TypeFiles {
     private NameScan scanNames() {
         NameScan names = new NameScan();
         texts.forEach(names::add);
-        Optional.ofNullable(sources.asked().query()).ifPresent(query -> names.add(Property.QUERY, query.getBytes(StandardCharsets.UTF_8)));
+        Optional.ofNullable(sources.asked().query())
+                .ifPresent(query -> names.add(Property.QUERY, query.getBytes(StandardCharsets.UTF_8)));
         return names;
     }
 
@@ -87,7 +83,8 @@ final class BlockFiles implements TypeFiles {
     public Optional<XmlNode> typeOf(XmlNode user) {
         String linked = sources.links().get(linkOf(user));
         if (linked != null && linked.startsWith(ImportPaths.FAULT)) {
-            throw user.error("cannot read the type " + user.get("Type") + ": " + linked.substring(ImportPaths.FAULT.length()));
+            throw user.error(
+                    "cannot read the type " + user.get("Type") + ": " + linked.substring(ImportPaths.FAULT.length()));
         }
         List<String> names = linked != null ? List.of(linked) : named(StLexer.simpleName(user.get("Type")), false);
         if (names.size() > 1) {

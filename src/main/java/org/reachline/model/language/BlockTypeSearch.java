@@ -60,7 +60,9 @@ final class BlockTypeSearch {
         // A file of another package will only do if there is none of the right one.
         for (boolean inPackage : wanted.isEmpty() ? List.of(false) : List.of(true, false)) {
             for (int place = -1; place < places.size(); place++) {
-                List<Path> found = (place < 0 ? filesBeside(user) : places.get(place).get())
+                List<Path> found = (place < 0
+                                ? filesBeside(user)
+                                : places.get(place).get())
                         .get(name).stream()
                                 .filter(file -> !inPackage || packageOf(file).equalsIgnoreCase(wanted))
                                 .toList();
@@ -75,21 +77,26 @@ final class BlockTypeSearch {
     /** Of several with one name it returns the first. */
     List<Path> constantFiles() {
         Map<Path, Path> byName = new LinkedHashMap<>();
-        places.forEach(place -> place.get().get(CONSTANTS).forEach(file -> byName.putIfAbsent(file.getFileName(), file)));
+        places.forEach(
+                place -> place.get().get(CONSTANTS).forEach(file -> byName.putIfAbsent(file.getFileName(), file)));
         return List.copyOf(byName.values());
     }
 
     /** Returns the root of a file that may turn out not to be needed, and so may be damaged. */
     static Optional<XmlNode> peek(Path file) {
         try (InputStream content = Files.newInputStream(file)) {
-            return Optional.of(new SourceFile(file.toString(), content.readNBytes(Limit.TEXT_BYTES.maximum())).blockXml());
+            return Optional.of(
+                    new SourceFile(file.toString(), content.readNBytes(Limit.TEXT_BYTES.maximum())).blockXml());
         } catch (IOException | ModelException _) {
             return Optional.empty();
         }
     }
 
     private static String packageOf(Path file) {
-        return peek(file).flatMap(root -> root.first("CompilerInfo")).map(info -> info.get("packageName")).orElse("");
+        return peek(file)
+                .flatMap(root -> root.first("CompilerInfo"))
+                .map(info -> info.get("packageName"))
+                .orElse("");
     }
 
     private static Path nearest(List<Path> files, Path user) throws IOException {
@@ -97,7 +104,8 @@ final class BlockTypeSearch {
         Path best = files.stream().max(byNearness).orElseThrow();
         for (Path other : files) {
             if (byNearness.compare(other, best) == 0 && Files.mismatch(other, best) >= 0) {
-                throw new IOException("it may be %s or %s; give the right one's folder with --library".formatted(best, other));
+                throw new IOException(
+                        "it may be %s or %s; give the right one's folder with --library".formatted(best, other));
             }
         }
         return best;
@@ -128,7 +136,8 @@ final class BlockTypeSearch {
 
                 @Override
                 public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
-                    boolean hidden = !inner.equals(folder) && String.valueOf(inner.getFileName()).startsWith(".");
+                    boolean hidden = !inner.equals(folder)
+                            && String.valueOf(inner.getFileName()).startsWith(".");
                     return hidden ? FileVisitResult.SKIP_SUBTREE : next();
                 }
 

@@ -2,7 +2,6 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.model.ReactionNames;
 import com.google.common.base.Splitter;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableTable;
@@ -19,6 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.language.text.Definition;
 import org.reachline.model.language.text.Definitions;
@@ -68,8 +68,10 @@ public record Edits(List<String> modules, List<String> descriptions) {
             Set<String> reactions = reactionsOf(is);
             if (!reactions.isEmpty()) {
                 Set<String> earlier = reactionsOf(was);
-                Sets.difference(reactions, earlier).forEach(story -> lines.add(title.name() + ": added the reaction " + story));
-                Sets.difference(earlier, reactions).forEach(story -> lines.add(title.name() + ": removed the reaction " + story));
+                Sets.difference(reactions, earlier)
+                        .forEach(story -> lines.add(title.name() + ": added the reaction " + story));
+                Sets.difference(earlier, reactions)
+                        .forEach(story -> lines.add(title.name() + ": removed the reaction " + story));
                 if (reactions.equals(earlier) && !changes.isEmpty()) {
                     lines.add(title.name() + ": changed its function blocks");
                 }

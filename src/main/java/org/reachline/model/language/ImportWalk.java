@@ -1,13 +1,11 @@
 package org.reachline.model.language;
 
-import java.util.function.BiConsumer;
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.reachline.model.Location;
@@ -50,7 +48,8 @@ final class ImportWalk {
                 } else if (file.isFunctionBlock()) {
                     controllers.accept(file, options);
                 } else if (file.isXml()) {
-                    throw path.error("cannot import " + path + ": it is XML, and only .tnces files can be imported, and those of IEC 61499");
+                    throw path.error("cannot import " + path
+                            + ": it is XML, and only .tnces files can be imported, and those of IEC 61499");
                 } else if (!options.isEmpty()) {
                     throw path.error("only a file of IEC 61499 is imported with options");
                 } else {

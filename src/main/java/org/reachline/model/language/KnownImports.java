@@ -33,7 +33,7 @@ final class KnownImports {
         if (paths == null) {
             paths = FileParser.parse(file, text).stream()
                     .flatMap(statement ->
-                            statement instanceof Statement.Import(Name path, _) ? Stream.of(path) : Stream.empty())
+                            statement instanceof Statement.Import line ? Stream.of(line.path()) : Stream.empty())
                     .toList();
             byText.put(ByteBuffer.wrap(text), paths);
         }

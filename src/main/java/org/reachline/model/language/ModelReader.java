@@ -1,12 +1,12 @@
 package org.reachline.model.language;
 
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +27,6 @@ import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.expansion.ExpandedText;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.pnml.PnmlReader;
-import org.reachline.model.language.syntax.FileParser;
 import org.reachline.model.language.syntax.Statement;
 import org.reachline.model.language.text.Definitions;
 import org.reachline.model.language.text.ModelBuilder;
@@ -157,7 +156,7 @@ public final class ModelReader {
     public static Diagram diagram(Sources sources, @Nullable String module, @Nullable String configuration) {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
-        if (main.isXml()) {
+        if (main.isNet()) {
             if (module != null || configuration != null) {
                 throw new ModelException(main.name(), "a PNML net is drawn whole, so name no module or configuration");
             }

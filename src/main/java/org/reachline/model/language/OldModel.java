@@ -2,8 +2,8 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -23,7 +23,8 @@ public final class OldModel {
      */
     public static Sources askedLike(Sources revision, Sources old) {
         return withKnownConstants(withFormulas(revision, old), revision.asked().constants())
-                .withBlockOptions(old.asked().blockOptions().isEmpty() ? revision.asked().blockOptions() : List.of())
+                .withBlockOptions(
+                        old.asked().blockOptions().isEmpty() ? revision.asked().blockOptions() : List.of())
                 .ignoringToolData(Stream.of(old, revision)
                         .flatMap(model -> model.asked().ignoreToolData().stream())
                         .distinct()

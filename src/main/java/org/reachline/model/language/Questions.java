@@ -2,7 +2,6 @@ package org.reachline.model.language;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.reachline.model.language.iec.files.BlockOptions;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.text.Normalizer;
 import java.util.Collections;
@@ -12,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.iec.files.BlockOptions;
 
 /**
  * What is asked of a model from outside its own text.
@@ -34,8 +34,9 @@ public record Questions(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoreToolData,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> only,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> blockOptions) {
-    public static final Questions NONE = new Questions(null, null, false, List.of(), Map.of(), List.of(), List.of(), List.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> blockOptions) {
+    public static final Questions NONE =
+            new Questions(null, null, false, List.of(), Map.of(), List.of(), List.of(), List.of());
 
     public Questions(
             @Nullable String formulas,
@@ -45,7 +46,7 @@ public record Questions(
             @Nullable Map<String, Integer> constants,
             @Nullable List<String> ignoreToolData,
             @Nullable List<String> only,
-@Nullable List<String> blockOptions) {
+            @Nullable List<String> blockOptions) {
         this.formulas = formulas;
         this.query = query;
         this.knownByName = knownByName;

@@ -2,7 +2,6 @@ package org.reachline.model.language;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -92,7 +92,8 @@ final class SourceCollector {
     }
 
     private void loadTypes(SourceFile controller) {
-        new BlockCollector(controller, libraries, path -> load(path, ImportPaths.resolve("", path.toString())), links).collect();
+        new BlockCollector(controller, libraries, path -> load(path, ImportPaths.resolve("", path.toString())), links)
+                .collect();
     }
 
     private SourceFile open(Name imported) {

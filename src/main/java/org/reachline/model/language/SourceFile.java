@@ -1,7 +1,5 @@
 package org.reachline.model.language;
 
-import org.reachline.model.language.diagnostic.Limit;
-import org.reachline.model.language.iec.files.XmlNode;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Shorts;
 import java.io.ByteArrayInputStream;
@@ -12,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
+import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.iec.files.XmlNode;
 
 /** One file as stored. Its format is told by its content, never by its name. */
 record SourceFile(String name, byte[] stored) {
@@ -49,7 +49,9 @@ record SourceFile(String name, byte[] stored) {
     XmlNode blockXml() {
         Limit.BLOCK_BYTES.check(length(Limit.BLOCK_BYTES.maximum() + 1L), name);
         // Some editors put empty lines before the declaration, where XML allows none.
-        String bytes = EARLY_SPACE.matcher(new String(firstBytes(Limit.BLOCK_BYTES.maximum()), StandardCharsets.ISO_8859_1)).replaceFirst("$1$3$2");
+        String bytes = EARLY_SPACE
+                .matcher(new String(firstBytes(Limit.BLOCK_BYTES.maximum()), StandardCharsets.ISO_8859_1))
+                .replaceFirst("$1$3$2");
         return XmlNode.read(name, new ByteArrayInputStream(bytes.getBytes(StandardCharsets.ISO_8859_1)));
     }
 
@@ -63,13 +65,14 @@ record SourceFile(String name, byte[] stored) {
         }
         String text = start.toString(StandardCharsets.ISO_8859_1);
         if (!XML_START.matcher(text).lookingAt()) {
-return "";
-}
-return MARKUP.matcher(text.replace("\0", ""))
-                        .results()
-                        .map(markup -> markup.group("element"))
-                        .filter(Objects::nonNull)
-                        .findFirst().orElse("");
+            return "";
+        }
+        return MARKUP.matcher(text.replace("\0", ""))
+                .results()
+                .map(markup -> markup.group("element"))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("");
     }
 
     boolean isXml() {

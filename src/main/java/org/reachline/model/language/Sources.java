@@ -80,7 +80,14 @@ public record Sources(
                 links,
                 null,
                 new Questions(
-                        null, formula, false, List.of(), asked().constants(), asked().ignoreToolData(), List.of(), asked().blockOptions()));
+                        null,
+                        formula,
+                        false,
+                        List.of(),
+                        asked().constants(),
+                        asked().ignoreToolData(),
+                        List.of(),
+                        asked().blockOptions()));
     }
 
     /** Returns the same model with other values for some constants. */

@@ -1,6 +1,5 @@
 package org.reachline.semantics.warning;
 
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
@@ -53,7 +53,8 @@ record Obstacles(
         List<String> faults = marked.stream().filter(ReactionNames::isFault).toList();
         List<String> states = marked.stream().filter(ReactionNames::isEccState).toList();
         return faults.isEmpty()
-                ? instance.path() + " waits for an event that it reacts to" + (states.isEmpty() ? "" : ", in " + Phrases.list(states, "and"))
+                ? instance.path() + " waits for an event that it reacts to"
+                        + (states.isEmpty() ? "" : ", in " + Phrases.list(states, "and"))
                 : instance.path() + " has stopped at " + Phrases.list(faults, "and");
     }
 
@@ -193,7 +194,9 @@ record Obstacles(
 
     private String event(List<Integer> drivers) {
         List<String> names = drivers.stream()
-                .map(driver -> ReactionNames.spelled(configuration.transitions().get(driver).name())).distinct()
+                .map(driver -> ReactionNames.spelled(
+                        configuration.transitions().get(driver).name()))
+                .distinct()
                 .toList();
         return names.isEmpty() ? "an event input that is not connected" : "an event from " + Phrases.list(names, "or");
     }

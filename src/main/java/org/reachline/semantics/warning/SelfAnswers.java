@@ -1,6 +1,5 @@
 package org.reachline.semantics.warning;
 
-import org.reachline.model.ReactionNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.StateFormula.Fires;
 
 /**

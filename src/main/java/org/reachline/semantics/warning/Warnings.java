@@ -1,6 +1,5 @@
 package org.reachline.semantics.warning;
 
-import org.reachline.model.ReactionNames;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -21,6 +20,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Transition;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.FindingRules;
@@ -86,7 +86,7 @@ public final class Warnings {
                         warnings.neverFired(),
                         warnings.vacuous(parsed.properties(), vacuous),
                         warnings.switchOnly(),
-ExecutionRules.of(parsed.model(), index -> warnings.judges(Kind.EXECUTION_RULES, index)))
+                        ExecutionRules.of(parsed.model(), index -> warnings.judges(Kind.EXECUTION_RULES, index)))
                 .flatMap(Warnings::capped)
                 .toList();
     }
@@ -205,8 +205,11 @@ ExecutionRules.of(parsed.model(), index -> warnings.judges(Kind.EXECUTION_RULES,
                 Kind.NEVER_FIRES,
                 declaration,
                 ReactionNames.unused(paths.getFirst())
- .map(first -> first + (paths.size() == 1 ? "" : " (and the same for " + (paths.size() - 1) + " more of its type)"))
- .orElse("transition " + paths.getFirst() + " never fires" + others),
+                        .map(first -> first
+                                + (paths.size() == 1
+                                        ? ""
+                                        : " (and the same for " + (paths.size() - 1) + " more of its type)"))
+                        .orElse("transition " + paths.getFirst() + " never fires" + others),
                 paths.stream().map(path -> new Subject(path, null)).toList());
     }
 

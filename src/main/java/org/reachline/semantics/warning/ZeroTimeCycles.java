@@ -1,6 +1,5 @@
 package org.reachline.semantics.warning;
 
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Share;
 
@@ -91,7 +91,9 @@ public final class ZeroTimeCycles {
                                         ? "a cycle that is too long or too far to trace"
                                         : "the cycle of "
                                                 + Phrases.list(
-                                                        ReactionNames.spelled(cycle.stream().map(Transition::name).toList()),
+                                                        ReactionNames.spelled(cycle.stream()
+                                                                .map(Transition::name)
+                                                                .toList()),
                                                         "and"),
                                 Phrases.list(configurations, "and")),
                 configurations.stream().map(Warning.Subject::of).toList());

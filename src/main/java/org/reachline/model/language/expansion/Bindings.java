@@ -1,8 +1,8 @@
 package org.reachline.model.language.expansion;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Excerpts;
@@ -117,9 +117,12 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
     public Reference member(Reference path) {
         List<Name> parts = path.parts();
         for (int first = 1; first < parts.size() - 1; first++) {
-            if (site.model.dottedNames.containsEntry(parts.get(first - 1).array(), parts.get(first).text())) {
-            Reference rest = new Reference(parts.subList(first, parts.size()));
-                return new Reference(Stream.concat(parts.stream().limit(first), Stream.of(new Name(rest.text(), rest.location()))).toList());
+            if (site.model.dottedNames.containsEntry(
+                    parts.get(first - 1).array(), parts.get(first).text())) {
+                Reference rest = new Reference(parts.subList(first, parts.size()));
+                return new Reference(
+                        Stream.concat(parts.stream().limit(first), Stream.of(new Name(rest.text(), rest.location())))
+                                .toList());
             }
         }
         return path;

@@ -1,10 +1,9 @@
 package org.reachline.model.language.expansion;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +65,8 @@ public final class ExpandedText {
             case Statement.Condition condition ->
                 conditions.put(condition.name().array().text(), condition);
             case Statement.ModuleType module -> modules.declare(module);
-            case Statement.DottedNames names -> names.instances().forEach(instance -> dottedNames.putAll(instance, names.groups()));
+            case Statement.DottedNames names ->
+                names.instances().forEach(instance -> dottedNames.putAll(instance, names.groups()));
             case Statement.ImportStandard _ -> modules.importStandard();
             case Statement.Import _,
                     Statement.Configuration _,

@@ -1,17 +1,13 @@
 package org.reachline.model.language.iec;
 
 import com.google.common.collect.Sets;
-import org.reachline.model.language.syntax.NameScan;
 import com.google.common.math.LongMath;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
-import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.iec.files.BlockOptions;
 import org.reachline.model.language.iec.files.TypeFiles;
@@ -24,6 +20,7 @@ import org.reachline.model.language.iec.st.Value;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.NameScan;
 import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.SizeUses;
 import org.reachline.model.language.syntax.Statement;
@@ -42,7 +39,8 @@ public final class BlockReader {
     public BlockReader(XmlNode file, TypeFiles types, BlockOptions options, NameScan names) {
         controller = Controller.of(file, types, options);
         name = new Name(controller.name(), controller.location());
-        instances = Sets.union(names.instancesOf(name.text()), Set.of(name.text())).immutableCopy();
+        instances =
+                Sets.union(names.instancesOf(name.text()), Set.of(name.text())).immutableCopy();
         mentioned = names.membersOf(instances);
     }
 
@@ -79,10 +77,15 @@ public final class BlockReader {
 
     private List<Statement> module(Behaviour behaviour, boolean hasPlant, @Nullable ClockUnit unit) {
         ControllerNet.Written net = new ControllerNet(
-                        controller, behaviour, hasPlant, millis -> Numeral.ofTime(millis + "ms", unit, name.location()), mentioned)
+                        controller,
+                        behaviour,
+                        hasPlant,
+                        millis -> Numeral.ofTime(millis + "ms", unit, name.location()),
+                        mentioned)
                 .write();
         return List.of(
-                new Statement.ModuleType(name, List.of(), _ -> net.members(), List.of(), new SizeUses(Set.of(), List.of()), 1),
+                new Statement.ModuleType(
+                        name, List.of(), _ -> net.members(), List.of(), new SizeUses(Set.of(), List.of()), 1),
                 new Statement.DottedNames(instances, net.groups()));
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.model.language.syntax;
 
-import org.reachline.model.language.iec.files.BlockOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.stream.Stream;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.iec.files.BlockOptions;
 
 /** Parses one file. Throws {@link ModelException} at the first fault. */
 public final class FileParser {
@@ -86,7 +86,9 @@ public final class FileParser {
     private Statement statement(Name keyword) {
         return switch (keyword.text()) {
             case "import" ->
-                tokens.accept("standard") ? new Statement.ImportStandard() : new Statement.Import(tokens.string(), importOptions());
+                tokens.accept("standard")
+                        ? new Statement.ImportStandard()
+                        : new Statement.Import(tokens.string(), importOptions());
             case "module" -> MemberParser.module(tokens);
             case "configuration" -> MemberParser.configuration(tokens);
             case "switch" -> change(false);
@@ -116,9 +118,12 @@ public final class FileParser {
     }
 
     private List<String> importOptions() {
-        List<String> words = Stream.of(BlockOptions.Kind.values()).map(BlockOptions.Kind::word).toList();
+        List<String> words = Stream.of(BlockOptions.Kind.values())
+                .map(BlockOptions.Kind::word)
+                .toList();
         return tokens.accept("with")
-                ? tokens.separated(",", () -> tokens.expect(words) + " " + tokens.string().text())
+                ? tokens.separated(
+                        ",", () -> tokens.expect(words) + " " + tokens.string().text())
                 : List.of();
     }
 

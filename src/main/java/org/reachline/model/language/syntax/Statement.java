@@ -1,7 +1,7 @@
 package org.reachline.model.language.syntax;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;

@@ -2,7 +2,6 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.model.ReactionNames;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.reachline.model.Diagram;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 import org.reachline.model.language.diagnostic.Excerpts;
@@ -162,7 +162,7 @@ public final class ModelBuilder {
                 requireNonNull(waiver.configuration()).text())));
         if (findingRules().denied().contains(Allowance.NEVER_FIRES)) {
             mayNeverFire.stream()
-.filter(transition -> !ReactionNames.isGenerated(transition.path()))
+                    .filter(transition -> !ReactionNames.isGenerated(transition.path()))
                     .map(transition -> "allow never_fires for " + transition.path())
                     .distinct()
                     .sorted()

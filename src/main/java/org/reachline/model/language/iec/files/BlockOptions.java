@@ -41,7 +41,8 @@ public record BlockOptions(List<String> lines) {
 
     public BlockOptions {
         lines = List.copyOf(lines);
-        lines.forEach(line -> checkArgument(Kind.startOf(line).isPresent(), "'%s' is no option of a function block", line));
+        lines.forEach(
+                line -> checkArgument(Kind.startOf(line).isPresent(), "'%s' is no option of a function block", line));
     }
 
     public List<String> values(Kind kind) {

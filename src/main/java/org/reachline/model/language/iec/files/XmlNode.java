@@ -52,12 +52,15 @@ public record XmlNode(
                     JobBudget.spend(1);
                     Map<String, String> own = new HashMap<>();
                     for (int index = 0; index < xml.getAttributeCount(); index++) {
-                        own.put(xml.getAttributeLocalName(index).toLowerCase(Locale.ROOT), xml.getAttributeValue(index));
+                        own.put(
+                                xml.getAttributeLocalName(index).toLowerCase(Locale.ROOT),
+                                xml.getAttributeValue(index));
                     }
                     children.add(content(xml.getLocalName(), own, here, xml, elements));
                 }
                 case XMLStreamConstants.END_ELEMENT, XMLStreamConstants.END_DOCUMENT -> {
-                    return new XmlNode(tag, attributes, text.toString().isBlank() ? "" : text.toString(), children, location);
+                    return new XmlNode(
+                            tag, attributes, text.toString().isBlank() ? "" : text.toString(), children, location);
                 }
                 case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA -> text.append(xml.getText());
                 case XMLStreamConstants.DTD -> XmlInput.refuseDefaults(xml.getText(), here);

@@ -2,13 +2,13 @@ package org.reachline.model.language.iec.net;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.Value;
@@ -45,15 +45,28 @@ final class CellPlaces {
     CellPlaces(NetMembers net, Map<Cell, List<Value>> values, Map<Cell, Ecc> charts, Set<Cell> observed) {
         this.net = net;
         this.values = values;
-        values.forEach((cell, held) -> holdings.put(cell, declare(cell, held, charts, cell.kind == Cell.Kind.VARIABLE && (held.size() > 1 || observed.contains(cell)))));
+        values.forEach((cell, held) -> holdings.put(
+                cell,
+                declare(
+                        cell,
+                        held,
+                        charts,
+                        cell.kind == Cell.Kind.VARIABLE && (held.size() > 1 || observed.contains(cell)))));
     }
 
     private Map<Value, Holding> declare(Cell cell, List<Value> held, Map<Cell, Ecc> charts, boolean isShownVariable) {
         Map<Value, Holding> places = new HashMap<>();
         boolean isNumber = cell.kind == Cell.Kind.VARIABLE || cell.kind == Cell.Kind.CONNECTION;
-        if (isNumber && held.stream().allMatch(value -> value instanceof Value.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
+        if (isNumber
+                && held.stream()
+                        .allMatch(value ->
+                                value instanceof Value.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
             // The port of an input has taken its name.
-            Name place = net.place(isShownVariable ? net.name(net.has(cell.name) ? cell.name + ".sampled" : cell.name, cell.location) : net.auxiliary(), number(cell.initial));
+            Name place = net.place(
+                    isShownVariable
+                            ? net.name(net.has(cell.name) ? cell.name + ".sampled" : cell.name, cell.location)
+                            : net.auxiliary(),
+                    number(cell.initial));
             long highest = held.stream().mapToLong(CellPlaces::number).max().orElseThrow();
             held.forEach(value -> places.put(value, new Holding(place, number(value), number(value) == highest)));
             return places;
@@ -61,13 +74,21 @@ final class CellPlaces {
         for (Value value : held) {
             Name name = switch (cell.kind) {
                 case STATE -> {
-                    Ecc.EccState state = requireNonNull(charts.get(cell)).states().get((int) number(value));
+                    Ecc.EccState state =
+                            requireNonNull(charts.get(cell)).states().get((int) number(value));
                     yield net.name(cell.name + "." + state.name(), state.location());
                 }
-                case TIMER -> value.equals(Value.ZERO)
-                        ? net.auxiliary()
-                        : net.name((cell.name.isEmpty() ? "" : cell.name + ".") + "running" + (held.size() > 2 ? "_" + cell.type.spell(value) : ""), cell.location);
-                default -> isShownVariable ? net.name(cell.name + "=" + cell.type.spell(value), cell.location) : net.auxiliary();
+                case TIMER ->
+                    value.equals(Value.ZERO)
+                            ? net.auxiliary()
+                            : net.name(
+                                    (cell.name.isEmpty() ? "" : cell.name + ".") + "running"
+                                            + (held.size() > 2 ? "_" + cell.type.spell(value) : ""),
+                                    cell.location);
+                default ->
+                    isShownVariable
+                            ? net.name(cell.name + "=" + cell.type.spell(value), cell.location)
+                            : net.auxiliary();
             };
             places.put(value, new Holding(net.place(name, value.equals(cell.initial) ? 1 : 0), 1, true));
         }
@@ -127,7 +148,11 @@ final class CellPlaces {
             for (Value value : valuesOf(cell)) {
                 Holding old = holding(cell, value);
                 if (old.tokens() > 0) {
-                    var _ = net.transition(net.auxiliary(), net.effect().take(old.place(), old.tokens()).when(atMost(old)), triggers, false);
+                    var _ = net.transition(
+                            net.auxiliary(),
+                            net.effect().take(old.place(), old.tokens()).when(atMost(old)),
+                            triggers,
+                            false);
                 }
             }
         });
@@ -137,7 +162,11 @@ final class CellPlaces {
                 // The search has found that no copy meets any other value.
                 if (has(copy.target(), value) && holding(copy.target(), value).tokens() > 0) {
                     Holding next = holding(copy.target(), value);
-                    var _ = net.transition(net.auxiliary(), net.effect().put(next.place(), next.tokens()).when(is(copy.source(), value)), triggers, false);
+                    var _ = net.transition(
+                            net.auxiliary(),
+                            net.effect().put(next.place(), next.tokens()).when(is(copy.source(), value)),
+                            triggers,
+                            false);
                 }
             }
         });
@@ -145,6 +174,8 @@ final class CellPlaces {
 
     /** Many triggers for many values go through one relay, so that the net grows with their sum. */
     private List<Name> bundled(List<Name> triggers, Cell cell) {
-        return triggers.size() > 2 && valuesOf(cell).size() > 2 ? List.of(net.marker(net.auxiliary(), triggers, false)) : triggers;
+        return triggers.size() > 2 && valuesOf(cell).size() > 2
+                ? List.of(net.marker(net.auxiliary(), triggers, false))
+                : triggers;
     }
 }

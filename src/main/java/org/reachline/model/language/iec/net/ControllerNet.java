@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.net;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -56,7 +57,11 @@ public final class ControllerNet {
      * @param mentioned the paths that the model's formulas may name
      */
     public ControllerNet(
-            Controller controller, Behaviour behaviour, boolean hasPlant, LongFunction<Numeral> time, Set<String> mentioned) {
+            Controller controller,
+            Behaviour behaviour,
+            boolean hasPlant,
+            LongFunction<Numeral> time,
+            Set<String> mentioned) {
         this.controller = controller;
         this.behaviour = behaviour;
         this.time = time;
@@ -64,7 +69,9 @@ public final class ControllerNet {
         net = new NetMembers(controller.location());
         ports = hasPlant ? new PlantPorts(net, controller.boundary()) : null;
         Map<Cell, Ecc> charts = new HashMap<>();
-        controller.blocks().forEach(block -> Optional.ofNullable(block.ecc).ifPresent(ecc -> charts.put(ecc.current(), ecc)));
+        controller
+                .blocks()
+                .forEach(block -> Optional.ofNullable(block.ecc).ifPresent(ecc -> charts.put(ecc.current(), ecc)));
         places = new CellPlaces(net, behaviour.values(), charts, observed(controller, false, mentioned));
         checks = new DefaultChecks(net);
         unstarted = net.place(net.auxiliary(), 1);
@@ -95,14 +102,22 @@ public final class ControllerNet {
         for (Case found : behaviour.cases()) {
             List<Event> sent = found.sent().stream().filter(this::isWatched).toList();
             Map<Cell, Value> tested = new LinkedHashMap<>(found.reads());
-            tested.keySet().removeIf(cell -> cell.isChosen() && conditionFor(cell).isEmpty());
+            tested.keySet()
+                    .removeIf(cell -> cell.isChosen() && conditionFor(cell).isEmpty());
             boolean doesNothing = ports == null
                     && found.cause() instanceof Cause.Arrival
                     && found.writes().isEmpty()
                     && found.taken().isEmpty()
                     && sent.isEmpty()
                     && found.fault() == null;
-            List<Object> effect = List.of(found.cause(), tested, found.writes(), Set.copyOf(found.expired()), found.taken(), sent, Optional.ofNullable(found.fault()));
+            List<Object> effect = List.of(
+                    found.cause(),
+                    tested,
+                    found.writes(),
+                    Set.copyOf(found.expired()),
+                    found.taken(),
+                    sent,
+                    Optional.ofNullable(found.fault()));
             if (!doesNothing && written.add(effect)) {
                 add(found, tested, sent);
             }
@@ -113,14 +128,19 @@ public final class ControllerNet {
                 controller.blocks(),
                 places,
                 mayFail
-                        ? List.of(net.transition(net.auxiliary(), net.effect().when(ready, false).when(unstarted, false), List.of(), true))
+                        ? List.of(net.transition(
+                                net.auxiliary(),
+                                net.effect().when(ready, false).when(unstarted, false),
+                                List.of(),
+                                true))
                         : List.of());
         if (ports != null) {
             ports.finish(places, ready, checks.placeOf(RuntimeFault.Kind.QUEUE_OVERFLOW));
         }
         controller.blocks().stream()
                 .filter(block -> block.kind != Block.Kind.SUBAPPLICATION || block.parent == null)
-                .flatMap(block -> (block.kind == Block.Kind.ADAPTER ? block.eventInputs : block.eventOutputs).values().stream())
+                .flatMap(block ->
+                        (block.kind == Block.Kind.ADAPTER ? block.eventInputs : block.eventOutputs).values().stream())
                 .filter(this::isNamedStep)
                 .forEach(event -> net.marker(net.name(event.path(), event.location), senders.get(event), false));
         return new Written(List.copyOf(net.all), net.groups());
@@ -165,7 +185,9 @@ public final class ControllerNet {
             if (value instanceof Value.Earlier(Cell source)) {
                 places.copyOn(source, cell, name);
             } else {
-                effect.put(places.holding(cell, value).place(), places.holding(cell, value).tokens());
+                effect.put(
+                        places.holding(cell, value).place(),
+                        places.holding(cell, value).tokens());
             }
         });
         addControl(found, sent, effect);
@@ -188,14 +210,19 @@ public final class ControllerNet {
         if (found.fault() != null) {
             effect.put(checks.placeOf(found.fault()), 1);
         } else {
-            effect.put(ports == null ? ready : ports.outbox(sent.stream().filter(this::leaves).toList(), ready), 1);
+            effect.put(
+                    ports == null
+                            ? ready
+                            : ports.outbox(sent.stream().filter(this::leaves).toList(), ready),
+                    1);
         }
     }
 
     private String tell(Case found) {
         String cause = switch (found.cause()) {
             case Cause.Start _ -> "start";
-            case Cause.Arrival(Event event) -> controller.boundary().eventsIn.get(event);
+            case Cause.Arrival(Event event) ->
+                requireNonNull(controller.boundary().eventsIn.get(event));
             case Cause.Expiry _ ->
                 found.expired().stream().map(timer -> timer.name).collect(joining(" and "))
                         + (found.expired().size() == 1 ? " expires" : " expire");
@@ -204,7 +231,8 @@ public final class ControllerNet {
                 .filter(read -> read.getKey().isChosen() && read.getValue() instanceof Value.Known)
                 .map(read -> read.getKey().name + "=" + read.getKey().type.spell(read.getValue()))
                 .collect(joining(", "));
-        String story = found.story().startsWith(cause + " ") ? found.story().substring(cause.length() + 1) : found.story();
+        String story =
+                found.story().startsWith(cause + " ") ? found.story().substring(cause.length() + 1) : found.story();
         return cause + (inputs.isEmpty() ? "" : " (" + inputs + ")") + (story.isEmpty() ? "" : ": " + story);
     }
 }

@@ -35,10 +35,12 @@ final class DefaultChecks {
     DefaultChecks(NetMembers net) {
         this.net = net;
         for (RuntimeFault.Kind kind : RuntimeFault.Kind.values()) {
-            Name place = net.place(net.name(ReactionNames.fault(kind.name().toLowerCase(Locale.ROOT)), net.location), 0);
+            Name place =
+                    net.place(net.name(ReactionNames.fault(kind.name().toLowerCase(Locale.ROOT)), net.location), 0);
             faults.put(kind, place);
             net.all.add(new Member.Invariant(
-                    new Name(kind.invariant, net.location), new Expression.Not(new Expression.Marked(NetMembers.path(place)))));
+                    new Name(kind.invariant, net.location),
+                    new Expression.Not(new Expression.Marked(NetMembers.path(place)))));
         }
     }
 
@@ -63,7 +65,8 @@ final class DefaultChecks {
         SetMultimap<Integer, Name> entering = LinkedHashMultimap.create();
         for (Ecc.EccTransition transition : ecc.transitions()) {
             String name = ReactionNames.eccTransition(
-                    ecc.states().get(transition.source).name(), ecc.states().get(transition.target).name());
+                    ecc.states().get(transition.source).name(),
+                    ecc.states().get(transition.target).name());
             var _ = net.marker(net.name(block.pathOf(name), transition.location), takers.get(transition), true);
             entering.putAll(transition.target, takers.get(transition));
         }
@@ -79,7 +82,8 @@ final class DefaultChecks {
         Set<Name> moves = new LinkedHashSet<>(entering.values());
         if (!moves.isEmpty()) {
             moves.addAll(afterFault);
-            Name moving = net.marker(net.name(block.pathOf("moves"), ecc.current().location), new ArrayList<>(moves), false);
+            Name moving =
+                    net.marker(net.name(block.pathOf("moves"), ecc.current().location), new ArrayList<>(moves), false);
             net.all.add(new Member.LocalProperty(new Declaration.Property(
                     new Name(block.pathOf("never_stops"), ecc.current().location),
                     new PropertyExpression.Live(NetMembers.path(moving)),

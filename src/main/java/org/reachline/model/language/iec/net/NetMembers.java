@@ -54,7 +54,10 @@ final class NetMembers {
 
     /** Returns what stands before the first dot in any name. */
     Set<String> groups() {
-        return Set.copyOf(names.stream().filter(name -> name.contains(".")).map(name -> name.substring(0, name.indexOf('.'))).toList());
+        return Set.copyOf(names.stream()
+                .filter(name -> name.contains("."))
+                .map(name -> name.substring(0, name.indexOf('.')))
+                .toList());
     }
 
     Name place(Name name, long tokens) {
@@ -65,7 +68,13 @@ final class NetMembers {
     /** Adds a transition that gets no warning if it never fires. It is forced if it has triggers. */
     Name transition(Name name, Effect effect, Collection<Name> triggers, boolean anytime) {
         all.add(new Member.Transition(
-                name, effect.takes, effect.puts, new Member.Junction(true, effect.tests), List.copyOf(triggers), false, anytime));
+                name,
+                effect.takes,
+                effect.puts,
+                new Member.Junction(true, effect.tests),
+                List.copyOf(triggers),
+                false,
+                anytime));
         all.add(new Member.MayNeverFire(name));
         return name;
     }
@@ -81,7 +90,8 @@ final class NetMembers {
     }
 
     void eventOutput(String name, Collection<Name> sources, Location declared) {
-        all.add(new Member.EventOutput(new Name(name, declared), List.copyOf(Lists.transform(orNever(sources), NetMembers::path))));
+        all.add(new Member.EventOutput(
+                new Name(name, declared), List.copyOf(Lists.transform(orNever(sources), NetMembers::path))));
     }
 
     private List<Name> orNever(Collection<Name> transitions) {

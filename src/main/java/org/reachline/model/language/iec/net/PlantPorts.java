@@ -51,7 +51,13 @@ final class PlantPorts {
                 .filter(cell -> cell.type.isBool() && cell.range == null)
                 .forEach(cell -> conditionInputs.put(
                         cell.name,
-                        input(net.name(portName(path) + cell.name.substring(variable.name().length()), cell.location), Member.Signal.CONDITION))));
+                        input(
+                                net.name(
+                                        portName(path)
+                                                + cell.name.substring(
+                                                        variable.name().length()),
+                                        cell.location),
+                                Member.Signal.CONDITION))));
     }
 
     private Name input(Name name, Member.Signal signal) {
@@ -81,7 +87,9 @@ final class PlantPorts {
             next = outboxes.computeIfAbsent(events.subList(first, events.size()), left -> {
                 Name place = net.place(net.auxiliary(), 0);
                 Name name = net.telling("output " + portName(requireNonNull(boundary.eventsOut.get(left.getFirst()))));
-                senders.put(left.getFirst(), net.transition(name, net.effect().take(place, 1).put(after, 1), List.of(), false));
+                senders.put(
+                        left.getFirst(),
+                        net.transition(name, net.effect().take(place, 1).put(after, 1), List.of(), false));
                 return place;
             });
         }
@@ -101,25 +109,39 @@ final class PlantPorts {
                     false);
             var _ = net.transition(
                     net.telling("input %s comes while it waits %s times".formatted(input.text(), MOST_WAITING)),
-                    net.effect().put(overflow, 1).when(overflow, false).when(List.of(net.test(place, MOST_WAITING, true))),
+                    net.effect()
+                            .put(overflow, 1)
+                            .when(overflow, false)
+                            .when(List.of(net.test(place, MOST_WAITING, true))),
                     List.of(input),
                     false);
         });
         Map<String, Member.Condition> conditions = new LinkedHashMap<>();
         boundary.dataOut.forEach((path, variable) -> variable.cells().stream()
-                .filter(cell -> places.holds(cell) && places.valuesOf(cell).stream().allMatch(Value.Known.class::isInstance))
+                .filter(cell ->
+                        places.holds(cell) && places.valuesOf(cell).stream().allMatch(Value.Known.class::isInstance))
                 .forEach(cell -> {
-                    String name = portName(path) + (variable.firstIndex() == null ? "" : cell.name.substring(variable.name().length()));
+                    String name = portName(path)
+                            + (variable.firstIndex() == null
+                                    ? ""
+                                    : cell.name.substring(variable.name().length()));
                     if (cell.type.isBool()) {
-                        conditions.put(name, net.test(places.holding(cell, cell.initial).place(), 1, true));
+                        conditions.put(
+                                name,
+                                net.test(places.holding(cell, cell.initial).place(), 1, true));
                     } else {
-                        places.valuesOf(cell).forEach(value -> conditions.put(
-                                name + "[" + CellPlaces.number(value) + "]", new Member.Junction(true, places.is(cell, value))));
+                        places.valuesOf(cell)
+                                .forEach(value -> conditions.put(
+                                        name + "[" + CellPlaces.number(value) + "]",
+                                        new Member.Junction(true, places.is(cell, value))));
                     }
                 }));
         conditions.putIfAbsent("idle", new Member.Junction(true, idle));
-        boundary.eventsOut.forEach((event, path) ->
-                net.eventOutput(portName(path) + (conditions.containsKey(portName(path)) ? "_" : ""), senders.get(event), event.location));
-        conditions.forEach((name, value) -> net.all.add(new Member.ConditionOutput(new Name(name, net.location), value)));
+        boundary.eventsOut.forEach((event, path) -> net.eventOutput(
+                portName(path) + (conditions.containsKey(portName(path)) ? "_" : ""),
+                senders.get(event),
+                event.location));
+        conditions.forEach(
+                (name, value) -> net.all.add(new Member.ConditionOutput(new Name(name, net.location), value)));
     }
 }

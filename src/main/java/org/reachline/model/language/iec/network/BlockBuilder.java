@@ -77,13 +77,15 @@ final class BlockBuilder {
             return Block.Kind.BASIC;
         } else if (definition.first("FBNetwork").isPresent()) {
             return Block.Kind.COMPOSITE;
-        } else if (definition.first("SimpleFB").isPresent() || BuiltInTypes.functionOf(type).isPresent()) {
+        } else if (definition.first("SimpleFB").isPresent()
+                || BuiltInTypes.functionOf(type).isPresent()) {
             return Block.Kind.SIMPLE;
         } else if (BuiltInTypes.isIo(type)) {
             return Block.Kind.IO;
         }
-        throw instance.unsupported("the service block %s, whose behaviour is in no file; if it is an input or output, give --io %s"
-                .formatted(type, type));
+        throw instance.unsupported(
+                "the service block %s, whose behaviour is in no file; if it is an input or output, give --io %s"
+                        .formatted(type, type));
     }
 
     /** A plug has the interface of its type mirrored. */
@@ -108,8 +110,9 @@ final class BlockBuilder {
         // 4diac gives F_MOVE its type in this way.
         instance.all("Attribute").stream()
                 .filter(attribute -> attribute.get("Name").equals("DataType"))
-                .forEach(attribute -> block.variables.values().forEach(
-                        variable -> GenericTypes.give(variable, DataType.named(attribute.get("Value")))));
+                .forEach(attribute -> block.variables
+                        .values()
+                        .forEach(variable -> GenericTypes.give(variable, DataType.named(attribute.get("Value")))));
     }
 
     private void addEvent(Block block, XmlNode declaration, boolean isInput) {
@@ -143,7 +146,8 @@ final class BlockBuilder {
 
     private void addAdapter(Block owner, XmlNode declaration, boolean isPlug) {
         String type = StLexer.simpleName(declaration.get("Type"));
-        Block adapter = new Block(owner.pathOf(declaration.name()), Block.Kind.ADAPTER, type, owner, fileOf(declaration));
+        Block adapter =
+                new Block(owner.pathOf(declaration.name()), Block.Kind.ADAPTER, type, owner, fileOf(declaration));
         declareInterface(adapter, declaration, isPlug);
         owner.children.put(declaration.key(), adapter);
     }
@@ -165,14 +169,18 @@ final class BlockBuilder {
                     : new BuiltInTypes(instance.location()).definition(type).orElseGet(() -> fileOf(instance));
             owner.children.put(instance.key(), block(owner, instance, type, definition, depth + 1));
         }
-        spend(network.children().stream().mapToInt(child -> child.children().size()).sum(), network);
+        spend(
+                network.children().stream()
+                        .mapToInt(child -> child.children().size())
+                        .sum(),
+                network);
         wiring.connect(owner, network);
     }
 
     private XmlNode fileOf(XmlNode user) {
         Optional<XmlNode> file = types.typeOf(user);
-        return file.orElseThrow(() -> user.error(
-                "no file defines the type '%s' of %s; give its folder with --library".formatted(user.get("Type"), user.name())));
+        return file.orElseThrow(() -> user.error("no file defines the type '%s' of %s; give its folder with --library"
+                .formatted(user.get("Type"), user.name())));
     }
 
     private void spend(int count, XmlNode element) {

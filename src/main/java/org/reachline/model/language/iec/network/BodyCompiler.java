@@ -54,10 +54,11 @@ final class BodyCompiler implements StNames {
         if (request == null || block.outputs.size() != 1) {
             throw block.definition.unsupported("the service block " + block.type);
         }
-        String text = "%s := %s(%s);".formatted(
-                block.outputs.keySet().iterator().next(),
-                BuiltInTypes.functionOf(block.type).orElseThrow(),
-                String.join(", ", block.inputs.keySet()));
+        String text = "%s := %s(%s);"
+                .formatted(
+                        block.outputs.keySet().iterator().next(),
+                        BuiltInTypes.functionOf(block.type).orElseThrow(),
+                        String.join(", ", block.inputs.keySet()));
         block.actions.put(
                 request,
                 List.of(new Ecc.Action(
@@ -77,7 +78,8 @@ final class BodyCompiler implements StNames {
                     ? input.key()
                     : algorithms.keySet().stream().findFirst().orElse("");
             Event output = outputs.isEmpty() ? null : outputs.get(Math.min(position++, outputs.size() - 1));
-            block.actions.put(input, state == null ? List.of(new Ecc.Action(algorithm(name, body), output)) : actions(state));
+            block.actions.put(
+                    input, state == null ? List.of(new Ecc.Action(algorithm(name, body), output)) : actions(state));
         }
     }
 
@@ -96,7 +98,8 @@ final class BodyCompiler implements StNames {
         List<Ecc.EccTransition> transitions = new ArrayList<>();
         inCondition = true;
         for (XmlNode element : body.within("ECC", "ECTransition")) {
-            Function<String, Integer> end = attribute -> Optional.ofNullable(indexes.get(StLexer.upper(element.get(attribute))))
+            Function<String, Integer> end = attribute -> Optional.ofNullable(
+                            indexes.get(StLexer.upper(element.get(attribute))))
                     .orElseThrow(() -> element.error("the state '" + element.get(attribute) + "' is not declared"));
             StLexer tokens = element.get("Condition").isEmpty()
                     ? new StLexer("1", element.location(), false)
@@ -107,12 +110,14 @@ final class BodyCompiler implements StNames {
             transitions.add(transition);
             states.get(transition.source).exits().add(transition);
         }
-        return new Ecc(new Cell(block.pathOf("ECC"), Cell.Kind.STATE, DataType.ANY_INT, body.location()), states, transitions);
+        return new Ecc(
+                new Cell(block.pathOf("ECC"), Cell.Kind.STATE, DataType.ANY_INT, body.location()), states, transitions);
     }
 
     private List<Ecc.Action> actions(XmlNode state) {
         return state.all("ECAction").stream()
-                .map(action -> new Ecc.Action(algorithm(StLexer.upper(action.get("Algorithm")), action), output(action)))
+                .map(action ->
+                        new Ecc.Action(algorithm(StLexer.upper(action.get("Algorithm")), action), output(action)))
                 .toList();
     }
 
@@ -121,7 +126,8 @@ final class BodyCompiler implements StNames {
         return name.isEmpty()
                 ? null
                 : member(name, own -> own.eventOutputs, adapter -> adapter.eventInputs)
-                        .orElseThrow(() -> action.error("the event output " + action.get("Output") + " is not declared"));
+                        .orElseThrow(
+                                () -> action.error("the event output " + action.get("Output") + " is not declared"));
     }
 
     private Consumer<Store> algorithm(String name, XmlNode user) {
@@ -140,7 +146,9 @@ final class BodyCompiler implements StNames {
                         .formatted(algorithm.name(), text.equals(algorithm) ? "no known language" : language));
             }
             return StStatements.compile(
-                    text.get("Text").isEmpty() ? new StLexer(text.text(), text.location(), true) : Declarations.tokens(text, "Text"),
+                    text.get("Text").isEmpty()
+                            ? new StLexer(text.text(), text.location(), true)
+                            : Declarations.tokens(text, "Text"),
                     this);
         });
     }

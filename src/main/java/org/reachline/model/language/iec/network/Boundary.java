@@ -80,7 +80,8 @@ public final class Boundary {
     }
 
     private static boolean isOutsideComposites(Block block) {
-        return block.parent == null || (block.parent.kind == Block.Kind.SUBAPPLICATION && isOutsideComposites(block.parent));
+        return block.parent == null
+                || (block.parent.kind == Block.Kind.SUBAPPLICATION && isOutsideComposites(block.parent));
     }
 
     private void expose(Block block, String path) {
@@ -97,13 +98,16 @@ public final class Boundary {
     }
 
     private static List<Event> named(Block top, List<String> paths) {
-        List<Event> all = top.subtree().flatMap(block -> block.eventInputs.values().stream()).toList();
+        List<Event> all = top.subtree()
+                .flatMap(block -> block.eventInputs.values().stream())
+                .toList();
         return paths.stream()
                 .map(path -> all.stream()
                         .filter(event -> event.path().equalsIgnoreCase(path))
                         .findFirst()
                         .orElseThrow(() -> top.definition.error("there is no event input '" + path + "'"
-                                + Spelling.suggestion(path, all.stream().map(Event::path).toList()))))
+                                + Spelling.suggestion(
+                                        path, all.stream().map(Event::path).toList()))))
                 .toList();
     }
 }

@@ -21,8 +21,8 @@ final class BuiltInTypes {
     static final Set<String> TIMERS = Set.of("E_DELAY", "E_RDELAY", "E_CYCLE");
     static final String RESTART = "E_RESTART";
 
-    private static final Pattern IO = Pattern.compile(
-            "(LOGIBUS_)?[IQ][XBWDLE]|(PUBLISH|SUBSCRIBE|CLIENT|SERVER|PUBL|SUBL)(_\\d+){1,2}|.*_HMI");
+    private static final Pattern IO =
+            Pattern.compile("(LOGIBUS_)?[IQ][XBWDLE]|(PUBLISH|SUBSCRIBE|CLIENT|SERVER|PUBL|SUBL)(_\\d+){1,2}|.*_HMI");
     private static final Pattern NUMBERED =
             Pattern.compile("(AND|OR|XOR|ADD|E_SPLIT|E_MERGE|PUBLISH|SUBSCRIBE)_(\\d{1,2})(?:_BOOL)?");
 
@@ -91,13 +91,23 @@ final class BuiltInTypes {
     private Optional<XmlNode> communication(String request, List<String> sent, String answer, List<String> received) {
         return type(
                 List.of(event("INIT", List.of("QI", "ID")), event(request, joined(List.of("QI"), sent))),
-                List.of(event("INITO", List.of("QO", "STATUS")), event(answer, joined(List.of("QO", "STATUS"), received))),
-                joined(joined(variables(List.of("QI"), "BOOL"), variables(List.of("ID"), "WSTRING")), variables(sent, "ANY")),
-                joined(joined(variables(List.of("QO"), "BOOL"), variables(List.of("STATUS"), "WSTRING")), variables(received, "ANY")));
+                List.of(
+                        event("INITO", List.of("QO", "STATUS")),
+                        event(answer, joined(List.of("QO", "STATUS"), received))),
+                joined(
+                        joined(variables(List.of("QI"), "BOOL"), variables(List.of("ID"), "WSTRING")),
+                        variables(sent, "ANY")),
+                joined(
+                        joined(variables(List.of("QO"), "BOOL"), variables(List.of("STATUS"), "WSTRING")),
+                        variables(received, "ANY")));
     }
 
     private Optional<XmlNode> type(
-            List<XmlNode> eventInputs, List<XmlNode> eventOutputs, List<XmlNode> inputs, List<XmlNode> outputs, XmlNode... body) {
+            List<XmlNode> eventInputs,
+            List<XmlNode> eventOutputs,
+            List<XmlNode> inputs,
+            List<XmlNode> outputs,
+            XmlNode... body) {
         List<XmlNode> parts = new ArrayList<>(List.of(body));
         parts.add(node(
                 "InterfaceList",
@@ -118,7 +128,9 @@ final class BuiltInTypes {
         return node(
                 "Event",
                 Map.of("name", name),
-                with.stream().map(variable -> node("With", Map.of("var", variable), List.of())).toList());
+                with.stream()
+                        .map(variable -> node("With", Map.of("var", variable), List.of()))
+                        .toList());
     }
 
     private List<XmlNode> variables(List<String> names, String type) {
@@ -132,7 +144,9 @@ final class BuiltInTypes {
     }
 
     private static List<String> numbered(String prefix, int count) {
-        return IntStream.rangeClosed(1, count).mapToObj(number -> prefix + number).toList();
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> prefix + number)
+                .toList();
     }
 
     private static <T> List<T> joined(List<T> first, List<T> second) {

@@ -31,7 +31,8 @@ public record Controller(String name, List<Block> blocks, Boundary boundary, Loc
         if (applications.size() > (isSystem ? 1 : 0)) {
             throw file.error("only a system has applications, and only one can be chosen");
         }
-        XmlNode definition = isSystem ? new SystemFile(file).select(applications.stream().findFirst()) : file;
+        XmlNode definition =
+                isSystem ? new SystemFile(file).select(applications.stream().findFirst()) : file;
         Declarations declarations = new Declarations(types.constantFiles());
         Wiring wiring = new Wiring();
         Block top = new BlockBuilder(types, declarations, wiring, options).top(definition);
@@ -40,7 +41,8 @@ public record Controller(String name, List<Block> blocks, Boundary boundary, Loc
         options.values(BlockOptions.Kind.RANGE).forEach(line -> applyRange(line, blocks, declarations, definition));
         Map<String, Variable> inputs = wiring.resolve(top);
         blocks.stream().filter(Block::hasAlgorithms).forEach(block -> new BodyCompiler(block, declarations).compile());
-        return new Controller(definition.name(), blocks, new Boundary(top, inputs, wiring.driven, options), definition.location());
+        return new Controller(
+                definition.name(), blocks, new Boundary(top, inputs, wiring.driven, options), definition.location());
     }
 
     private static void applyRange(String line, List<Block> blocks, Declarations declarations, XmlNode top) {
@@ -53,17 +55,22 @@ public record Controller(String name, List<Block> blocks, Boundary boundary, Loc
         if (least > greatest) {
             throw top.error("the range '" + line + "' is empty");
         }
-        List<Variable> all = blocks.stream().flatMap(block -> block.variables.values().stream()).toList();
+        List<Variable> all = blocks.stream()
+                .flatMap(block -> block.variables.values().stream())
+                .toList();
         Variable variable = all.stream()
                 .filter(candidate -> candidate.name().equalsIgnoreCase(parts.group(1)))
                 .findFirst()
                 .orElseThrow(() -> top.error("there is no variable '" + parts.group(1) + "' to give a range"
-                        + Spelling.suggestion(parts.group(1), all.stream().map(Variable::name).toList())));
+                        + Spelling.suggestion(
+                                parts.group(1), all.stream().map(Variable::name).toList())));
         if (!variable.type().isTracked()
                 || !variable.type().fit(least).equals(new Value.Known(least))
                 || !variable.type().fit(greatest).equals(new Value.Known(greatest))) {
             throw new ModelException(
-                    variable.location(), "the range '%s' does not fit the type %s".formatted(line, variable.type().name()));
+                    variable.location(),
+                    "the range '%s' does not fit the type %s"
+                            .formatted(line, variable.type().name()));
         }
         variable.cells().forEach(cell -> cell.range = new Cell.Range(least, greatest));
     }

@@ -18,7 +18,8 @@ public record Ecc(Cell current, List<EccState> states, List<EccTransition> trans
     public record EccState(String name, List<Action> actions, List<EccTransition> exits, Location location) {}
 
     /** An algorithm, and then an event. */
-    public record Action(Consumer<Store> algorithm, @Nullable Event output) {}
+    public record Action(
+            Consumer<Store> algorithm, @Nullable Event output) {}
 
     /** A transition between the states with two indexes. Transitions are compared by identity. */
     public static final class EccTransition {

@@ -32,9 +32,13 @@ final class GenericTypes {
 
     /** The generic variables of a block that are still open take the widest type of the others. */
     private static boolean unify(Block block) {
-        boolean compares = BuiltInTypes.functionOf(block.type).filter(StOperators::isComparison).isPresent();
+        boolean compares = BuiltInTypes.functionOf(block.type)
+                .filter(StOperators::isComparison)
+                .isPresent();
         List<Variable> generic = (compares ? block.inputs : block.variables)
-                .values().stream().filter(variable -> variable.declared().isGeneric()).toList();
+                .values().stream()
+                        .filter(variable -> variable.declared().isGeneric())
+                        .toList();
         DataType widest = generic.stream()
                 .map(Variable::type)
                 .filter(type -> !type.isGeneric())

@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.network;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +21,8 @@ import org.reachline.model.language.iec.st.StLexer;
  * the type E_RESTART, and may have further blocks and connections.
  */
 final class SystemFile {
-    private static final List<String> CONNECTIONS = List.of("EventConnections", "DataConnections", "AdapterConnections");
+    private static final List<String> CONNECTIONS =
+            List.of("EventConnections", "DataConnections", "AdapterConnections");
 
     private final XmlNode system;
 
@@ -37,7 +40,9 @@ final class SystemFile {
     XmlNode select(Optional<String> path) {
         List<XmlNode> applications = system.all("Application");
         if (path.isEmpty()) {
-            return withResource(applications.stream().filter(application -> !blocksOf(application).isEmpty()).toList());
+            return withResource(applications.stream()
+                    .filter(application -> !blocksOf(application).isEmpty())
+                    .toList());
         }
         List<String> names = Splitter.on('.').splitToList(path.get());
         XmlNode chosen = named(applications, names.getFirst());
@@ -45,7 +50,11 @@ final class SystemFile {
             return withResource(List.of(chosen));
         }
         for (String name : names.subList(1, names.size())) {
-            chosen = named(blocksOf(chosen).stream().filter(part -> part.get("Type").isEmpty()).toList(), name);
+            chosen = named(
+                    blocksOf(chosen).stream()
+                            .filter(part -> part.get("Type").isEmpty())
+                            .toList(),
+                    name);
         }
         return chosen;
     }
@@ -55,7 +64,8 @@ final class SystemFile {
                 .filter(candidate -> candidate.name().equalsIgnoreCase(name))
                 .findFirst()
                 .orElseThrow(() -> system.error("there is no application or untyped subapplication '" + name + "'"
-                        + Spelling.suggestion(name, candidates.stream().map(XmlNode::name).toList())));
+                        + Spelling.suggestion(
+                                name, candidates.stream().map(XmlNode::name).toList())));
     }
 
     private static Stream<XmlNode> partsOf(XmlNode owner) {
@@ -63,14 +73,19 @@ final class SystemFile {
     }
 
     private static List<XmlNode> blocksOf(XmlNode owner) {
-        return partsOf(owner).filter(part -> part.tag().equals("FB") || part.tag().equals("SubApp")).toList();
+        return partsOf(owner)
+                .filter(part -> part.tag().equals("FB") || part.tag().equals("SubApp"))
+                .toList();
     }
 
     private XmlNode withResource(List<XmlNode> applications) {
         boolean single = applications.size() == 1;
-        List<XmlNode> parts = new ArrayList<>(single
-                ? partsOf(applications.getFirst()).toList()
-                : applications.stream().map(application -> renamed(application, "SubApp", Map.of())).toList());
+        List<XmlNode> parts = new ArrayList<>(
+                single
+                        ? partsOf(applications.getFirst()).toList()
+                        : applications.stream()
+                                .map(application -> renamed(application, "SubApp", Map.of()))
+                                .toList());
         // The path that each mapped block has here, by the names that a resource may have for it.
         Map<String, String> mapped = new HashMap<>();
         Map<String, XmlNode> used = new LinkedHashMap<>();
@@ -95,11 +110,13 @@ final class SystemFile {
             resources.forEach((key, resource) -> blocksOf(resource).forEach(block -> used.putIfAbsent(key, block)));
         }
         if (used.size() > 1) {
-            throw List.copyOf(used.values()).get(1).unsupported(
-                    "several resources (%s), each with its own queue; choose a part with --application"
+            throw List.copyOf(used.values())
+                    .get(1)
+                    .unsupported("several resources (%s), each with its own queue; choose a part with --application"
                             .formatted(String.join(", ", used.keySet())));
         }
-        used.keySet().forEach(key -> parts.addAll(additions(resources.get(key), mapped, foreign, parts)));
+        used.keySet()
+                .forEach(key -> parts.addAll(additions(requireNonNull(resources.get(key)), mapped, foreign, parts)));
         XmlNode top = single ? applications.getFirst() : system;
         if (parts.isEmpty()) {
             throw system.error("the system has no function block");
@@ -109,14 +126,17 @@ final class SystemFile {
     }
 
     /** Returns a resource's own blocks, and the connections that they take part in. All others repeat those of an application. */
-    private static List<XmlNode> additions(XmlNode resource, Map<String, String> mapped, List<String> foreign, List<XmlNode> present) {
+    private static List<XmlNode> additions(
+            XmlNode resource, Map<String, String> mapped, List<String> foreign, List<XmlNode> present) {
         List<XmlNode> own = new ArrayList<>(blocksOf(resource).stream()
                 .filter(block -> !mapped.containsKey(block.key()) && !foreign.contains(block.key()))
                 .toList());
         if (own.stream().noneMatch(block -> block.key().equals("START"))) {
-            own.add(new XmlNode("FB", Map.of("name", "START", "type", BuiltInTypes.RESTART), "", List.of(), resource.location()));
+            own.add(new XmlNode(
+                    "FB", Map.of("name", "START", "type", BuiltInTypes.RESTART), "", List.of(), resource.location()));
         }
-        Set<String> taken = present.stream().map(part -> StLexer.upper(part.get("Name"))).collect(Collectors.toSet());
+        Set<String> taken =
+                present.stream().map(part -> StLexer.upper(part.get("Name"))).collect(Collectors.toSet());
         Map<String, String> paths = new HashMap<>(mapped);
         List<XmlNode> added = new ArrayList<>();
         for (XmlNode block : own) {
@@ -124,14 +144,21 @@ final class SystemFile {
             paths.put(block.key(), name);
             added.add(renamed(block, block.tag(), Map.of("name", name)));
         }
-        for (XmlNode group : partsOf(resource).filter(part -> CONNECTIONS.contains(part.tag())).toList()) {
+        for (XmlNode group : partsOf(resource)
+                .filter(part -> CONNECTIONS.contains(part.tag()))
+                .toList()) {
             List<XmlNode> connections = new ArrayList<>();
             for (XmlNode connection : group.all("Connection")) {
-                List<String> blocks = Stream.of("Source", "Destination").map(end -> blockOf(connection.get(end))).toList();
+                List<String> blocks = Stream.of("Source", "Destination")
+                        .map(end -> blockOf(connection.get(end)))
+                        .toList();
                 if (!mapped.keySet().containsAll(blocks) && blocks.stream().noneMatch(foreign::contains)) {
-                    connections.add(renamed(connection, connection.tag(), Map.of(
-                            "source", moved(connection.get("Source"), paths),
-                            "destination", moved(connection.get("Destination"), paths))));
+                    connections.add(renamed(
+                            connection,
+                            connection.tag(),
+                            Map.of(
+                                    "source", moved(connection.get("Source"), paths),
+                                    "destination", moved(connection.get("Destination"), paths))));
                 }
             }
             added.add(new XmlNode(group.tag(), Map.of(), "", connections, group.location()));

@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.network;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +23,7 @@ final class Wiring {
     /** A variable of a block, by its key. */
     record Pin(Block block, String key) {
         Variable variable() {
-            return block.variables.get(key);
+            return requireNonNull(block.variables.get(key));
         }
     }
 
@@ -38,8 +40,10 @@ final class Wiring {
         for (XmlNode connection : network.within("EventConnections", "Connection")) {
             Pin from = end(owner, connection, "Source");
             Pin to = end(owner, connection, "Destination");
-            Event source = find(from, connection, "event", block -> block == owner ? block.eventInputs : block.eventOutputs);
-            Event destination = find(to, connection, "event", block -> block == owner ? block.eventOutputs : block.eventInputs);
+            Event source =
+                    find(from, connection, "event", block -> block == owner ? block.eventInputs : block.eventOutputs);
+            Event destination =
+                    find(to, connection, "event", block -> block == owner ? block.eventOutputs : block.eventInputs);
             source.destinations.add(destination);
             driven.add(destination);
         }
@@ -53,9 +57,11 @@ final class Wiring {
                 throw connection.error(to.variable().name() + " has two sources");
             }
             connection.all("Attribute").stream()
-                    .filter(attribute -> attribute.get("Name").endsWith("Negated") && attribute.get("Value").equalsIgnoreCase("true"))
+                    .filter(attribute -> attribute.get("Name").endsWith("Negated")
+                            && attribute.get("Value").equalsIgnoreCase("true"))
                     .forEach(attribute -> {
-                        throw attribute.unsupported("the negated connection to " + to.variable().name());
+                        throw attribute.unsupported(
+                                "the negated connection to " + to.variable().name());
                     });
         }
         for (XmlNode connection : network.within("AdapterConnections", "Connection")) {
@@ -77,7 +83,8 @@ final class Wiring {
         for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.')) {
             String name = path.substring(0, dot);
             if (block.variables.containsKey(name) && !block.children.containsKey(name)) {
-                throw connection.unsupported("the connection of " + connection.get(attribute) + ", a member of a structure");
+                throw connection.unsupported(
+                        "the connection of " + connection.get(attribute) + ", a member of a structure");
             }
             block = find(new Pin(block, name), connection, "block", parent -> parent.children);
             path = path.substring(dot + 1);
@@ -100,12 +107,14 @@ final class Wiring {
         Map<String, Variable> fromOutside = new LinkedHashMap<>();
         top.inputs.forEach((key, input) -> fromOutside.put(key, input.like(Cell.Kind.INPUT)));
         top.sources.putAll(fromOutside);
-        blocks.forEach(block -> block.outputs.forEach((key, output) -> block.sent.put(key, output.like(Cell.Kind.CONNECTION))));
+        blocks.forEach(block ->
+                block.outputs.forEach((key, output) -> block.sent.put(key, output.like(Cell.Kind.CONNECTION))));
         data.forEach((to, from) -> to.block().sources.put(to.key(), carrier(from, fromOutside, 0)));
 
         Map<Event, List<Event>> followed = new HashMap<>();
         blocks.stream()
-                .flatMap(block -> Stream.concat(block.eventInputs.values().stream(), block.eventOutputs.values().stream()))
+                .flatMap(block ->
+                        Stream.concat(block.eventInputs.values().stream(), block.eventOutputs.values().stream()))
                 .forEach(event -> {
                     List<Event> ends = new ArrayList<>();
                     event.destinations.forEach(next -> follow(next, ends, 0));
@@ -134,7 +143,8 @@ final class Wiring {
 
     private static void follow(Event event, List<Event> ends, int depth) {
         if (depth > Limit.NESTING.maximum() || ends.size() > Limit.FILES.maximum()) {
-            throw new ModelException(event.location, "the connections of " + event.path() + " form a loop, or are too many");
+            throw new ModelException(
+                    event.location, "the connections of " + event.path() + " form a loop, or are too many");
         }
         if (event.block.kind == Block.Kind.SUBAPPLICATION && event.block.parent != null) {
             event.destinations.forEach(next -> follow(next, ends, depth + 1));

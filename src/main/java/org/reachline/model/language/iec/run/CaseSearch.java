@@ -37,7 +37,7 @@ abstract class CaseSearch {
     private final Map<Cell, List<Value>> inputValues = new HashMap<>();
 
     /** What each case of a tree comes to for the cells that matter. */
-    private final Map<Case, List<Case>> sliced = new IdentityHashMap<>();
+    private final IdentityHashMap<Case, List<Case>> sliced = new IdentityHashMap<>();
 
     private final List<Case> cases = new ArrayList<>();
 
@@ -100,15 +100,19 @@ abstract class CaseSearch {
         return inputValues.computeIfAbsent(input, _ -> {
             Cell.Range range = input.range != null ? input.range : input.type.isBool() ? new Cell.Range(0, 1) : null;
             if (range == null) {
-                return List.of(input.type.isTracked()
-                        ? new Value.Untracked("the input %s, which can have any value; give it a range, as in --range %s=0..3"
-                                .formatted(input.name, input.name))
-                        : input.type.untracked());
+                return List.of(
+                        input.type.isTracked()
+                                ? new Value.Untracked(
+                                        "the input %s, which can have any value; give it a range, as in --range %s=0..3"
+                                                .formatted(input.name, input.name))
+                                : input.type.untracked());
             }
             if (Long.compareUnsigned(range.greatest() - range.least(), WIDEST_INPUT) >= 0) {
                 throw new Effort.Exhausted();
             }
-            return LongStream.rangeClosed(range.least(), range.greatest()).<Value>mapToObj(Value.Known::new).toList();
+            return LongStream.rangeClosed(range.least(), range.greatest())
+                    .<Value>mapToObj(Value.Known::new)
+                    .toList();
         });
     }
 
@@ -123,7 +127,8 @@ abstract class CaseSearch {
                 .toList();
         requireAmongValues(sources.stream().filter(cell -> !cell.isChosen()).toList());
         List<Cell> inputs = sources.stream().filter(Cell::isChosen).toList();
-        if (inputs.stream().mapToDouble(input -> valuesOfInput(input).size()).reduce(1, (a, b) -> a * b) > WIDEST_INPUT) {
+        if (inputs.stream().mapToDouble(input -> valuesOfInput(input).size()).reduce(1, (a, b) -> a * b)
+                > WIDEST_INPUT) {
             throw new Effort.Exhausted();
         }
         List<Case> parts = new ArrayList<>();
@@ -133,10 +138,13 @@ abstract class CaseSearch {
                 reads.put(inputs.get(index), choice.get(index));
             }
             Map<Cell, Value> known = new LinkedHashMap<>(writes);
-            known.replaceAll((_, value) -> value instanceof Value.Earlier(Cell source) ? reads.getOrDefault(source, value) : value);
+            known.replaceAll((_, value) ->
+                    value instanceof Value.Earlier(Cell source) ? reads.getOrDefault(source, value) : value);
             // To write a timer restarts it, even with the value that it has.
-            known.entrySet().removeIf(write -> write.getKey().kind != Cell.Kind.TIMER
-                    && (write.getValue().equals(reads.get(write.getKey())) || write.getValue().equals(new Value.Earlier(write.getKey()))));
+            known.entrySet()
+                    .removeIf(write -> write.getKey().kind != Cell.Kind.TIMER
+                            && (write.getValue().equals(reads.get(write.getKey()))
+                                    || write.getValue().equals(new Value.Earlier(write.getKey()))));
             if (inputs.isEmpty()) {
                 effort.spend(reads.size() + known.size());
             } else {
@@ -153,8 +161,14 @@ abstract class CaseSearch {
         for (Map.Entry<Cell, Value> write : found.writes().entrySet()) {
             Cell cell = write.getKey();
             List<Value> held = requireNonNull(values.get(cell));
-            boolean limited = cell.kind != Cell.Kind.STATE && cell.kind != Cell.Kind.TIMER && cell.range == null && countsOn(cell, found);
-            if (limited && held.size() >= mostValues && write.getValue() instanceof Value.Known && !held.contains(write.getValue())) {
+            boolean limited = cell.kind != Cell.Kind.STATE
+                    && cell.kind != Cell.Kind.TIMER
+                    && cell.range == null
+                    && countsOn(cell, found);
+            if (limited
+                    && held.size() >= mostValues
+                    && write.getValue() instanceof Value.Known
+                    && !held.contains(write.getValue())) {
                 return found.failing(new RuntimeFault(
                         RuntimeFault.Kind.TOO_MANY_VALUES,
                         "%s takes more than %s values, so it needs a range".formatted(cell.name, mostValues),

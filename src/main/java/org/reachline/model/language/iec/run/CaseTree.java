@@ -34,11 +34,15 @@ final class CaseTree {
     /** It tests a cell, or is a leaf, or has not been run yet. */
     private static final class Node {
         final Map<Value, Node> branches = new HashMap<>(4);
-        @Nullable Cell tested;
+
+        @Nullable
+        Cell tested;
+
         boolean isLeaf;
 
         /** Null in a leaf where the cause cannot occur. */
-        @Nullable Case outcome;
+        @Nullable
+        Case outcome;
     }
 
     CaseTree(Cause cause, Boundary boundary, Effort effort) {
@@ -49,7 +53,11 @@ final class CaseTree {
 
     /** Visits the cases that are possible if each cell has one of some values. A case is always the same object. */
     void visit(Function<Cell, List<Value>> values, Consumer<Case> visitor) {
-        visit(root, new HashMap<>(), cell -> cell.kind == Cell.Kind.ORDER ? orders.get(cell) : values.apply(cell), visitor);
+        visit(
+                root,
+                new HashMap<>(),
+                cell -> cell.kind == Cell.Kind.ORDER ? orders.get(cell) : values.apply(cell),
+                visitor);
     }
 
     private void visit(Node node, Map<Cell, Value> path, Function<Cell, List<Value>> values, Consumer<Case> visitor) {
@@ -75,7 +83,8 @@ final class CaseTree {
 
     /** Runs the reaction with the first value of each cell that the path leaves open, and adds the nodes for that run. */
     private void grow(Node start, Map<Cell, Value> path, Function<Cell, List<Value>> values) {
-        Store store = new Store(cell -> path.containsKey(cell) ? path.get(cell) : values.apply(cell).getFirst());
+        Store store = new Store(cell ->
+                path.containsKey(cell) ? path.get(cell) : values.apply(cell).getFirst());
         Case outcome = run(store);
         effort.ran(store);
         Node node = start;
@@ -109,11 +118,14 @@ final class CaseTree {
         }
         Map<Cell, Value> writes = new LinkedHashMap<>(store.writes);
         writes.keySet().removeIf(cell -> cell.kind == Cell.Kind.TEMPORARY);
-        writes.replaceAll((_, value) -> value instanceof Value.Earlier(Cell source) ? store.reads.getOrDefault(source, value) : value);
+        writes.replaceAll((_, value) ->
+                value instanceof Value.Earlier(Cell source) ? store.reads.getOrDefault(source, value) : value);
         Map<Cell, Value> reads = new LinkedHashMap<>(store.reads);
         reads.keySet().removeIf(cell -> cell.kind == Cell.Kind.ORDER);
-        List<Cell> expired = expiring.stream().map(timer -> requireNonNull(timer.timer)).toList();
-        Case outcome = new Case(cause, reads, writes, expired, reaction.taken, reaction.sent, reaction.story.toString(), null);
+        List<Cell> expired =
+                expiring.stream().map(timer -> requireNonNull(timer.timer)).toList();
+        Case outcome =
+                new Case(cause, reads, writes, expired, reaction.taken, reaction.sent, reaction.story.toString(), null);
         return fault == null ? outcome : outcome.failing(fault);
     }
 
@@ -123,7 +135,11 @@ final class CaseTree {
         List<Block> chosen = new ArrayList<>();
         while (!left.isEmpty()) {
             Cell order = expiry.order().repetition(chosen.size());
-            orders.computeIfAbsent(order, _ -> IntStream.rangeClosed(0, left.size()).<Value>mapToObj(Value.Known::new).toList());
+            orders.computeIfAbsent(
+                    order,
+                    _ -> IntStream.rangeClosed(0, left.size())
+                            .<Value>mapToObj(Value.Known::new)
+                            .toList());
             int position = (int) store.number(store.get(order), "the order of timers", order.location);
             if (position == left.size()) {
                 break;

@@ -38,7 +38,9 @@ public sealed interface Cause {
         List<Cause> causes = new ArrayList<>();
         controller.boundary().eventsIn.keySet().forEach(event -> causes.add(new Arrival(event)));
         Map<Block, Set<Object>> reach = new LinkedHashMap<>();
-        controller.blocks().stream().filter(block -> block.timer != null).forEach(timer -> reach.put(timer, reachOf(timer)));
+        controller.blocks().stream()
+                .filter(block -> block.timer != null)
+                .forEach(timer -> reach.put(timer, reachOf(timer)));
         Set<Block> grouped = new HashSet<>();
         for (Block timer : reach.keySet()) {
             if (grouped.contains(timer)) {
@@ -46,12 +48,14 @@ public sealed interface Cause {
             }
             List<Block> group = new ArrayList<>();
             Traverser.<Block>forGraph(one -> reach.keySet().stream()
-                            .filter(other -> !Collections.disjoint(requireNonNull(reach.get(one)), requireNonNull(reach.get(other))))
+                            .filter(other -> !Collections.disjoint(
+                                    requireNonNull(reach.get(one)), requireNonNull(reach.get(other))))
                             .toList())
                     .breadthFirst(timer)
                     .forEach(group::add);
             grouped.addAll(group);
-            causes.add(new Expiry(group, new Cell(timer.path, Cell.Kind.ORDER, DataType.ANY_INT, controller.location())));
+            causes.add(
+                    new Expiry(group, new Cell(timer.path, Cell.Kind.ORDER, DataType.ANY_INT, controller.location())));
         }
         return causes;
     }

@@ -81,7 +81,8 @@ public final class Reaction {
         if (queue.size() > LONGEST_QUEUE) {
             throw new RuntimeFault(
                     RuntimeFault.Kind.QUEUE_OVERFLOW,
-                    "more than %s events wait, the last for %s".formatted(LONGEST_QUEUE, events.getLast().path()),
+                    "more than %s events wait, the last for %s"
+                            .formatted(LONGEST_QUEUE, events.getLast().path()),
                     events.getLast().location);
         }
     }
@@ -237,7 +238,9 @@ public final class Reaction {
                 Cell input = source.cells().get(index);
                 Value value = block.kind != Block.Kind.IO || !key.equals("QO")
                         ? store.get(input.repetition(chosen.add(input, 1)))
-                        : qualifier == null || qualifier.cells().isEmpty() ? Value.ONE : store.get(qualifier.cells().getFirst());
+                        : qualifier == null || qualifier.cells().isEmpty()
+                                ? Value.ONE
+                                : store.get(qualifier.cells().getFirst());
                 store.put(cells.get(index), value, event.location);
             }
         }
@@ -251,8 +254,12 @@ public final class Reaction {
         if (event.key().equals("STOP") && runs) {
             store.writes.put(running, Value.ZERO);
             story.add(() -> (timer.path + " stops").strip());
-        } else if (event.key().equals("START") && duration != null && !duration.cells().isEmpty() && (!runs || timer.type.equals("E_RDELAY"))) {
-            long millis = Math.max(1, store.number(store.get(duration.cells().getFirst()), "a timer", running.location));
+        } else if (event.key().equals("START")
+                && duration != null
+                && !duration.cells().isEmpty()
+                && (!runs || timer.type.equals("E_RDELAY"))) {
+            long millis =
+                    Math.max(1, store.number(store.get(duration.cells().getFirst()), "a timer", running.location));
             store.writes.put(running, new Value.Known(millis));
             story.add(() -> (timer.path + " starts for " + millis + "ms").strip());
         }

@@ -3,8 +3,8 @@ package org.reachline.model.language.iec.run;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -54,8 +54,9 @@ final class StateSearch extends CaseSearch {
                 return;
             }
             int[] next = state.clone();
-            found.writes().forEach((cell, value) -> next[positions.getInt(cell)] =
-                    indexOf(cell, value instanceof Value.Earlier(Cell source) ? valueIn(state, source) : value));
+            found.writes()
+                    .forEach((cell, value) -> next[positions.getInt(cell)] = indexOf(
+                            cell, value instanceof Value.Earlier(Cell source) ? valueIn(state, source) : value));
             effort.spend(1 + next.length / 8);
             if (seen.add(next)) {
                 JobBudget.spend(1);

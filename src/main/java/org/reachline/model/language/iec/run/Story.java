@@ -21,7 +21,8 @@ final class Story {
         if (event == null && block == moving) {
             append(() -> " -> " + target);
         } else {
-            add(() -> (block.path.isEmpty() ? "" : (event == null ? block.path : event.path()) + " ") + source + " -> " + target);
+            add(() -> (block.path.isEmpty() ? "" : (event == null ? block.path : event.path()) + " ") + source + " -> "
+                    + target);
         }
         moving = block;
     }

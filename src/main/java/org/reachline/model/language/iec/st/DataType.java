@@ -53,7 +53,9 @@ public record DataType(String name, int bits, boolean signed) {
         }
         int unused = Long.SIZE - bits;
         long wrapped = signed ? number << unused >> unused : number << unused >>> unused;
-        return !signed && wrapped < 0 ? new Value.Untracked("a " + name + " of 2^63 or more") : new Value.Known(wrapped);
+        return !signed && wrapped < 0
+                ? new Value.Untracked("a " + name + " of 2^63 or more")
+                : new Value.Known(wrapped);
     }
 
     /** Takes a value that has been looked at. */

@@ -26,7 +26,8 @@ public final class RuntimeFault extends RuntimeException {
     public RuntimeFault(Kind kind, String what, Location location) {
         super(
                 "%s (%s:%s)"
-                        .formatted(what, location.file().substring(location.file().lastIndexOf('/') + 1), location.line()),
+                        .formatted(
+                                what, location.file().substring(location.file().lastIndexOf('/') + 1), location.line()),
                 null,
                 false,
                 false);

@@ -41,7 +41,11 @@ public final class StExpressions {
      * @param bit the one bit of it that is meant, or -1
      */
     record Access(
-            Variable variable, Function<Store, Optional<Cell>> cell, boolean isWholeArray, int bit, boolean isConstant) {}
+            Variable variable,
+            Function<Store, Optional<Cell>> cell,
+            boolean isWholeArray,
+            int bit,
+            boolean isConstant) {}
 
     public StExpressions(StLexer tokens, StNames names) {
         this.tokens = tokens;
@@ -53,9 +57,14 @@ public final class StExpressions {
         Location location = tokens.location();
         int length = tokens.peek(1).equals(".") ? 3 : 1;
         Optional<Cell> event = names.event(length == 1 ? tokens.peek() : tokens.peek() + "." + tokens.peek(2));
-        boolean bracketed = tokens.at("[") || (event.isPresent() && tokens.peek(length).equals("["));
+        boolean bracketed =
+                tokens.at("[") || (event.isPresent() && tokens.peek(length).equals("["));
         StTerm condition;
-        if (event.isPresent() && (bracketed || tokens.peek(length).isEmpty() || names.variable(tokens.peek()).isEmpty() || LEVELS.get(2).contains(tokens.peek(length)))) {
+        if (event.isPresent()
+                && (bracketed
+                        || tokens.peek(length).isEmpty()
+                        || names.variable(tokens.peek()).isEmpty()
+                        || LEVELS.get(2).contains(tokens.peek(length)))) {
             // An event and a variable may share a name. The one that leads is the event.
             for (int count = 0; count < length; count++) {
                 var _ = tokens.take();
@@ -164,7 +173,9 @@ public final class StExpressions {
         }
         Access access = access();
         if (access.isWholeArray()) {
-            throw new ModelException(location, "not supported: the whole array " + access.variable().name() + " in an expression");
+            throw new ModelException(
+                    location,
+                    "not supported: the whole array " + access.variable().name() + " in an expression");
         }
         return read(access, location);
     }
@@ -208,7 +219,9 @@ public final class StExpressions {
                 DataType.BOOL,
                 store -> {
                     Value value = whole.look(store);
-                    return value instanceof Value.Known(long number) ? Value.of((number >> access.bit() & 1) != 0) : value;
+                    return value instanceof Value.Known(long number)
+                            ? Value.of((number >> access.bit() & 1) != 0)
+                            : value;
                 },
                 location);
     }
@@ -218,7 +231,10 @@ public final class StExpressions {
         boolean ofAdapter = tokens.peek(1).equals(".");
         String name = ofAdapter ? tokens.peek() + "." + tokens.peek(2) : tokens.peek();
         return !tokens.peek(ofAdapter ? 3 : 1).equals("[")
-                && variable(name).or(() -> names.constant(name)).map(Variable::firstIndex).isPresent();
+                && variable(name)
+                        .or(() -> names.constant(name))
+                        .map(Variable::firstIndex)
+                        .isPresent();
     }
 
     private Optional<Variable> variable(String name) {
@@ -229,10 +245,12 @@ public final class StExpressions {
         Location location = tokens.location();
         String first = tokens.name();
         String dotted = first + "." + tokens.peek(1);
-        boolean ofAdapter = tokens.at(".") && (variable(dotted).isPresent() || names.event(dotted).isPresent());
+        boolean ofAdapter = tokens.at(".")
+                && (variable(dotted).isPresent() || names.event(dotted).isPresent());
         String name = ofAdapter ? first + tokens.take() + tokens.take() : first;
         Optional<Variable> own = variable(name)
-                .or(() -> names.event(name).map(cell -> new Variable(name, DataType.BOOL, List.of(cell), null, location)));
+                .or(() -> names.event(name)
+                        .map(cell -> new Variable(name, DataType.BOOL, List.of(cell), null, location)));
         Variable variable = own.or(() -> names.constant(name))
                 .orElseThrow(() -> tokens.at(".") && tokens.peek(2).equals("(")
                         ? unsupportedCall(dotted, location)

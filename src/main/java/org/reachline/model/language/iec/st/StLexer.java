@@ -44,7 +44,8 @@ public final class StLexer {
                 tokens.add(next.group());
                 locations.add(location);
             }
-            int lines = (int) next.group().chars().filter(character -> character == '\n').count();
+            int lines = (int)
+                    next.group().chars().filter(character -> character == '\n').count();
             if (hasOwnLines && lines > 0) {
                 location = new Location(start.file(), location.line() + lines, 1);
             }

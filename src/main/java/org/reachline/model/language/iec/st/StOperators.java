@@ -11,10 +11,22 @@ import org.reachline.model.language.diagnostic.ModelException;
 public final class StOperators {
     /** The functions that stand for an operator. */
     private static final Map<String, String> OPERATORS = Map.ofEntries(
-            Map.entry("ADD", "+"), Map.entry("SUB", "-"), Map.entry("MUL", "*"), Map.entry("DIV", "/"),
-            Map.entry("MOD", "MOD"), Map.entry("AND", "AND"), Map.entry("OR", "OR"), Map.entry("XOR", "XOR"),
-            Map.entry("EQ", "="), Map.entry("NE", "<>"), Map.entry("LT", "<"), Map.entry("GT", ">"),
-            Map.entry("LE", "<="), Map.entry("GE", ">="), Map.entry("MIN", "MIN"), Map.entry("MAX", "MAX"));
+            Map.entry("ADD", "+"),
+            Map.entry("SUB", "-"),
+            Map.entry("MUL", "*"),
+            Map.entry("DIV", "/"),
+            Map.entry("MOD", "MOD"),
+            Map.entry("AND", "AND"),
+            Map.entry("OR", "OR"),
+            Map.entry("XOR", "XOR"),
+            Map.entry("EQ", "="),
+            Map.entry("NE", "<>"),
+            Map.entry("LT", "<"),
+            Map.entry("GT", ">"),
+            Map.entry("LE", "<="),
+            Map.entry("GE", ">="),
+            Map.entry("MIN", "MIN"),
+            Map.entry("MAX", "MAX"));
 
     private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", ">", "<=", ">=");
     private static final Set<String> OF_REALS =
@@ -66,7 +78,8 @@ public final class StOperators {
         DataType type = COMPARISONS.contains(operator) ? DataType.BOOL : operands;
         LongBinaryOperator operation = operation(operator);
         boolean divides = operator.equals("/") || operator.equals("MOD");
-        Value absorbing = !type.isBool() ? null : operator.equals("AND") ? Value.ZERO : operator.equals("OR") ? Value.ONE : null;
+        Value absorbing =
+                !type.isBool() ? null : operator.equals("AND") ? Value.ZERO : operator.equals("OR") ? Value.ONE : null;
         return new StTerm(
                 type,
                 store -> {
@@ -159,10 +172,15 @@ public final class StOperators {
                 yield select(binary("<", first, zero, location), first, binary("-", zero, first, location));
             }
             case "SEL" -> select(first, arguments.get(1), arguments.get(2));
-            case "LIMIT" ->
-                binary("MIN", binary("MAX", first, arguments.get(1), location), arguments.get(2), location);
+            case "LIMIT" -> binary("MIN", binary("MAX", first, arguments.get(1), location), arguments.get(2), location);
             case "SHL", "SHR" ->
-                converted(binary(name, converted(first, DataType.ANY_INT), converted(arguments.get(1), DataType.ANY_INT), location), first.type());
+                converted(
+                        binary(
+                                name,
+                                converted(first, DataType.ANY_INT),
+                                converted(arguments.get(1), DataType.ANY_INT),
+                                location),
+                        first.type());
             default -> converted(first, DataType.named(name.substring(name.lastIndexOf('_') + 1)));
         };
     }

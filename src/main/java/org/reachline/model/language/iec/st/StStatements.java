@@ -107,13 +107,17 @@ public final class StStatements {
     /** Reads what follows {@code :=}. */
     private Code assignment(Access target, Location location) {
         if (target.isConstant()) {
-            throw new ModelException(location, "the constant " + target.variable().name() + " cannot be assigned");
+            throw new ModelException(
+                    location, "the constant " + target.variable().name() + " cannot be assigned");
         }
         boolean takesArray = target.isWholeArray() || target.variable().cells().isEmpty();
         List<StTerm> values = new ArrayList<>();
         if (takesArray && expressions.atWholeArray()) {
             Access source = expressions.access();
-            source.variable().cells().forEach(cell -> values.add(new StTerm(cell.type, store -> source.isConstant() ? cell.initial : store.get(cell), location)));
+            source.variable()
+                    .cells()
+                    .forEach(cell -> values.add(new StTerm(
+                            cell.type, store -> source.isConstant() ? cell.initial : store.get(cell), location)));
         } else if (takesArray) {
             values.addAll(expressions.elements());
         } else {
@@ -121,9 +125,11 @@ public final class StStatements {
         }
         List<Cell> cells = target.variable().cells();
         return store -> {
-            List<Value> results = values.stream().map(value -> value.code().apply(store)).toList();
+            List<Value> results =
+                    values.stream().map(value -> value.code().apply(store)).toList();
             for (int index = 0; index < cells.size(); index++) {
-                Value missing = results.isEmpty() || values.getFirst().type().isTracked() ? Value.ZERO : results.getFirst();
+                Value missing =
+                        results.isEmpty() || values.getFirst().type().isTracked() ? Value.ZERO : results.getFirst();
                 store.put(cells.get(index), index < results.size() ? results.get(index) : missing, location);
             }
             return Flow.NEXT;
@@ -137,7 +143,9 @@ public final class StStatements {
                     .apply(store)
                     .ifPresent(cell -> store.put(
                             cell,
-                            target.bit() < 0 ? result : withBit(store.look(store.get(cell)), target.bit(), store.look(result)),
+                            target.bit() < 0
+                                    ? result
+                                    : withBit(store.look(store.get(cell)), target.bit(), store.look(result)),
                             value.location()));
             return Flow.NEXT;
         };
@@ -165,12 +173,14 @@ public final class StStatements {
                 throw tokens.error("not supported: the temporary array " + names.getFirst());
             }
             DataType type = DataType.named(tokens.name());
-            StTerm initial = tokens.accept(":=") ? expressions.expression() : StTerm.constant(type, Value.ZERO, location);
+            StTerm initial =
+                    tokens.accept(":=") ? expressions.expression() : StTerm.constant(type, Value.ZERO, location);
             tokens.expect(";");
             for (String name : names) {
                 Variable variable = Variable.of(name, Cell.Kind.TEMPORARY, type, null, location);
                 expressions.temporaries.put(name, variable);
-                starts.add(assign(new Access(variable, _ -> variable.cells().stream().findFirst(), false, -1, false), initial));
+                starts.add(assign(
+                        new Access(variable, _ -> variable.cells().stream().findFirst(), false, -1, false), initial));
             }
         }
         return sequence(starts);
@@ -236,7 +246,8 @@ public final class StStatements {
         Code start = assignment(counter, location);
         tokens.expect("TO");
         StTerm last = expressions.expression();
-        StTerm step = tokens.accept("BY") ? expressions.expression() : StTerm.constant(DataType.ANY_INT, Value.ONE, location);
+        StTerm step =
+                tokens.accept("BY") ? expressions.expression() : StTerm.constant(DataType.ANY_INT, Value.ONE, location);
         tokens.expect("DO");
         StTerm value = StExpressions.read(counter, location);
         StTerm rises = StOperators.binary(">", step, StTerm.constant(DataType.ANY_INT, Value.ZERO, location), location);

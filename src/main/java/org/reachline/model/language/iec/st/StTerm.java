@@ -18,7 +18,9 @@ public record StTerm(DataType type, Function<Store, Value> code, Location locati
 
     /** Whether it is a literal that a type cannot hold. */
     boolean exceeds(DataType other) {
-        return code instanceof Constant(Value.Known literal) && other.isTracked() && !other.fit(literal).equals(literal);
+        return code instanceof Constant(Value.Known literal)
+                && other.isTracked()
+                && !other.fit(literal).equals(literal);
     }
 
     /** Returns a known or an untracked value. */

@@ -12,11 +12,16 @@ import org.reachline.model.Location;
  * @param firstIndex null unless it is a tracked array
  */
 public record Variable(
-        String name, DataType declared, List<Cell> cells, @Nullable Long firstIndex, Location location) {
+        String name,
+        DataType declared,
+        List<Cell> cells,
+        @Nullable Long firstIndex,
+        Location location) {
     private static final int LONGEST_ARRAY = 256;
 
     /** Takes the bounds of an array, or null for a scalar. A longer array than {@value #LONGEST_ARRAY} is not tracked. */
-    public static Variable of(String name, Cell.Kind kind, DataType type, Cell.@Nullable Range bounds, Location location) {
+    public static Variable of(
+            String name, Cell.Kind kind, DataType type, Cell.@Nullable Range bounds, Location location) {
         if (!type.isTracked()) {
             return new Variable(name, type, List.of(), null, location);
         }

@@ -19,9 +19,11 @@ class StStatementsTest implements StNames {
 
     StStatementsTest() {
         Map.of("N", "INT", "I", "INT", "U", "USINT", "W", "WORD", "B", "BOOL", "D", "TIME", "R", "REAL", "S", "STRING")
-                .forEach((name, type) -> variables.put(name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), null, START)));
+                .forEach((name, type) ->
+                        variables.put(name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), null, START)));
         for (String array : new String[] {"A", "C"}) {
-            variables.put(array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(1, 3), START));
+            variables.put(
+                    array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(1, 3), START));
         }
     }
 
@@ -63,7 +65,9 @@ class StStatementsTest implements StNames {
             FOR u := 0 TO 255 DO END_FOR | ENDLESS_REACTION
             """)
     void whatWouldFailInARuntimeIsAFault(String text, RuntimeFault.Kind kind) {
-        assertThatThrownBy(() -> run(text)).isInstanceOfSatisfying(RuntimeFault.class, fault -> assertThat(fault.kind).isEqualTo(kind));
+        assertThatThrownBy(() -> run(text))
+                .isInstanceOfSatisfying(
+                        RuntimeFault.class, fault -> assertThat(fault.kind).isEqualTo(kind));
     }
 
     @ParameterizedTest
@@ -86,7 +90,9 @@ class StStatementsTest implements StNames {
 
     @Test
     void deepOrLongExpressionsAreRefusedBeforeTheStackOverflows() {
-        for (String value : new String[] {"(".repeat(50_000), "NOT ".repeat(50_000), "1" + "+1".repeat(50_000), "a[".repeat(50_000)}) {
+        for (String value :
+                new String[] {"(".repeat(50_000), "NOT ".repeat(50_000), "1" + "+1".repeat(50_000), "a[".repeat(50_000)
+                }) {
             assertThatThrownBy(() -> run("n := " + value)).hasMessageContaining("past the limit");
         }
     }

@@ -16,7 +16,7 @@ import org.reachline.model.language.iec.net.ControllerNet;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.run.Behaviour;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -55,7 +55,7 @@ public final class BlockReader {
         long millis = behaviour.values().entrySet().stream()
                 .filter(cell -> cell.getKey().kind == Cell.Kind.TIMER)
                 .flatMap(cell -> cell.getValue().stream())
-                .mapToLong(value -> ((Value.Known) value).number())
+                .mapToLong(value -> ((StValue.Known) value).number())
                 .reduce(0, LongMath::gcd);
         ClockUnit unit = new ClockUnit(LongMath.saturatedMultiply(Math.max(1, millis), 1_000));
         Name configuration = new Name(CONFIGURATION, name.location());

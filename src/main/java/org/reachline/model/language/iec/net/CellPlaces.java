@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 
@@ -33,8 +33,8 @@ final class CellPlaces {
     private record Copy(Cell source, Cell target) {}
 
     private final NetMembers net;
-    private final Map<Cell, List<Value>> values;
-    private final Map<Cell, Map<Value, Holding>> holdings = new HashMap<>();
+    private final Map<Cell, List<StValue>> values;
+    private final Map<Cell, Map<StValue, Holding>> holdings = new HashMap<>();
 
     /** The transitions that need a cell emptied, or filled from another. */
     private final SetMultimap<Cell, Name> clearing = LinkedHashMultimap.create();
@@ -42,7 +42,7 @@ final class CellPlaces {
     private final SetMultimap<Copy, Name> copying = LinkedHashMultimap.create();
 
     /** A variable that never changes is shown only if it is among the observed cells. */
-    CellPlaces(NetMembers net, Map<Cell, List<Value>> values, Map<Cell, Ecc> charts, Set<Cell> observed) {
+    CellPlaces(NetMembers net, Map<Cell, List<StValue>> values, Map<Cell, Ecc> charts, Set<Cell> observed) {
         this.net = net;
         this.values = values;
         values.forEach((cell, held) -> holdings.put(
@@ -54,13 +54,14 @@ final class CellPlaces {
                         cell.kind == Cell.Kind.VARIABLE && (held.size() > 1 || observed.contains(cell)))));
     }
 
-    private Map<Value, Holding> declare(Cell cell, List<Value> held, Map<Cell, Ecc> charts, boolean isShownVariable) {
-        Map<Value, Holding> places = new HashMap<>();
+    private Map<StValue, Holding> declare(
+            Cell cell, List<StValue> held, Map<Cell, Ecc> charts, boolean isShownVariable) {
+        Map<StValue, Holding> places = new HashMap<>();
         boolean isNumber = cell.kind == Cell.Kind.VARIABLE || cell.kind == Cell.Kind.CONNECTION;
         if (isNumber
                 && held.stream()
                         .allMatch(value ->
-                                value instanceof Value.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
+                                value instanceof StValue.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
             // The port of an input has taken its name.
             Name place = net.place(
                     isShownVariable
@@ -71,7 +72,7 @@ final class CellPlaces {
             held.forEach(value -> places.put(value, new Holding(place, number(value), number(value) == highest)));
             return places;
         }
-        for (Value value : held) {
+        for (StValue value : held) {
             Name name = switch (cell.kind) {
                 case STATE -> {
                     Ecc.EccState state =
@@ -79,7 +80,7 @@ final class CellPlaces {
                     yield net.name(cell.name + "." + state.name(), state.location());
                 }
                 case TIMER ->
-                    value.equals(Value.ZERO)
+                    value.equals(StValue.ZERO)
                             ? net.auxiliary()
                             : net.name(
                                     (cell.name.isEmpty() ? "" : cell.name + ".") + "running"
@@ -95,8 +96,8 @@ final class CellPlaces {
         return places;
     }
 
-    static long number(Value known) {
-        return ((Value.Known) known).number();
+    static long number(StValue known) {
+        return ((StValue.Known) known).number();
     }
 
     /** Whether a cell has places at all. */
@@ -104,21 +105,21 @@ final class CellPlaces {
         return values.containsKey(cell);
     }
 
-    List<Value> valuesOf(Cell cell) {
+    List<StValue> valuesOf(Cell cell) {
         return requireNonNull(values.get(cell));
     }
 
-    Holding holding(Cell cell, Value value) {
+    Holding holding(Cell cell, StValue value) {
         return requireNonNull(requireNonNull(holdings.get(cell)).get(value));
     }
 
     /** Whether a cell ever has a value. */
-    boolean has(Cell cell, Value value) {
+    boolean has(Cell cell, StValue value) {
         return requireNonNull(holdings.get(cell)).containsKey(value);
     }
 
     /** Returns the tests that all hold just when a cell has a value. */
-    List<Member.Condition> is(Cell cell, Value value) {
+    List<Member.Condition> is(Cell cell, StValue value) {
         Holding holding = holding(cell, value);
         List<Member.Condition> tests = new ArrayList<>(atMost(holding));
         if (holding.tokens() > 0 && valuesOf(cell).size() > 1) {
@@ -145,7 +146,7 @@ final class CellPlaces {
     void finish() {
         clearing.asMap().forEach((cell, transitions) -> {
             List<Name> triggers = bundled(List.copyOf(transitions), cell);
-            for (Value value : valuesOf(cell)) {
+            for (StValue value : valuesOf(cell)) {
                 Holding old = holding(cell, value);
                 if (old.tokens() > 0) {
                     var _ = net.transition(
@@ -158,7 +159,7 @@ final class CellPlaces {
         });
         copying.asMap().forEach((copy, transitions) -> {
             List<Name> triggers = bundled(List.copyOf(transitions), copy.source());
-            for (Value value : valuesOf(copy.source())) {
+            for (StValue value : valuesOf(copy.source())) {
                 // The search has found that no copy meets any other value.
                 if (has(copy.target(), value) && holding(copy.target(), value).tokens() > 0) {
                     Holding next = holding(copy.target(), value);

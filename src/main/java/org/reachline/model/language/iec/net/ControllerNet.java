@@ -24,7 +24,7 @@ import org.reachline.model.language.iec.run.Case;
 import org.reachline.model.language.iec.run.Cause;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.RuntimeFault;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
@@ -101,7 +101,7 @@ public final class ControllerNet {
         Set<List<Object>> written = new HashSet<>();
         for (Case found : behaviour.cases()) {
             List<Event> sent = found.sent().stream().filter(this::isWatched).toList();
-            Map<Cell, Value> tested = new LinkedHashMap<>(found.reads());
+            Map<Cell, StValue> tested = new LinkedHashMap<>(found.reads());
             tested.keySet()
                     .removeIf(cell -> cell.isChosen() && conditionFor(cell).isEmpty());
             boolean doesNothing = ports == null
@@ -163,12 +163,12 @@ public final class ControllerNet {
         return ports == null ? Optional.empty() : ports.conditionFor(input);
     }
 
-    private void add(Case found, Map<Cell, Value> tested, List<Event> sent) {
+    private void add(Case found, Map<Cell, StValue> tested, List<Event> sent) {
         Name name = net.telling(tell(found));
         NetMembers.Effect effect = net.effect();
         tested.forEach((cell, value) -> {
             if (cell.isChosen()) {
-                effect.when(conditionFor(cell).orElseThrow(), value.equals(Value.ONE));
+                effect.when(conditionFor(cell).orElseThrow(), value.equals(StValue.ONE));
             } else if (found.expired().contains(cell)) {
                 effect.take(places.holding(cell, value).place(), 1, time.apply(CellPlaces.number(value)));
             } else if (found.writes().containsKey(cell)) {
@@ -182,7 +182,7 @@ public final class ControllerNet {
             if (!tested.containsKey(cell)) {
                 places.clearOn(cell, name);
             }
-            if (value instanceof Value.Earlier(Cell source)) {
+            if (value instanceof StValue.Earlier(Cell source)) {
                 places.copyOn(source, cell, name);
             } else {
                 effect.put(
@@ -228,7 +228,7 @@ public final class ControllerNet {
                         + (found.expired().size() == 1 ? " expires" : " expire");
         };
         String inputs = found.reads().entrySet().stream()
-                .filter(read -> read.getKey().isChosen() && read.getValue() instanceof Value.Known)
+                .filter(read -> read.getKey().isChosen() && read.getValue() instanceof StValue.Known)
                 .map(read -> read.getKey().name + "=" + read.getKey().type.spell(read.getValue()))
                 .collect(joining(", "));
         String story =

@@ -16,7 +16,7 @@ import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.run.Case;
 import org.reachline.model.language.iec.st.RuntimeFault;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Member;
@@ -75,7 +75,7 @@ final class DefaultChecks {
             Name name = net.name(block.pathOf(ReactionNames.eccEntry(state.name())), state.location());
             var _ = net.marker(name, entering.get(index), index > 0);
             // A state that is only passed through has no place, or a formula would never see the block in it.
-            if (!entering.containsKey(index) && !places.has(ecc.current(), new Value.Known(index))) {
+            if (!entering.containsKey(index) && !places.has(ecc.current(), new StValue.Known(index))) {
                 var _ = net.place(net.name(ecc.current().name + "." + state.name(), state.location()), 0);
             }
         }

@@ -10,10 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.reachline.model.language.iec.network.Boundary;
+import org.reachline.model.language.iec.network.ControllerInterface;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 
@@ -27,7 +27,7 @@ final class PlantPorts {
     private static final int MOST_WAITING = 4;
 
     private final NetMembers net;
-    private final Boundary boundary;
+    private final ControllerInterface boundary;
     private final Map<Event, Name> eventInputs = new LinkedHashMap<>();
     private final Map<Event, Name> waiting = new LinkedHashMap<>();
 
@@ -40,7 +40,7 @@ final class PlantPorts {
     private final SetMultimap<Event, Name> senders = LinkedHashMultimap.create();
 
     /** Declares the inputs, so that they have the first choice of names. */
-    PlantPorts(NetMembers net, Boundary boundary) {
+    PlantPorts(NetMembers net, ControllerInterface boundary) {
         this.net = net;
         this.boundary = boundary;
         boundary.eventsIn.forEach((event, path) -> {
@@ -119,7 +119,7 @@ final class PlantPorts {
         Map<String, Member.Condition> conditions = new LinkedHashMap<>();
         boundary.dataOut.forEach((path, variable) -> variable.cells().stream()
                 .filter(cell ->
-                        places.holds(cell) && places.valuesOf(cell).stream().allMatch(Value.Known.class::isInstance))
+                        places.holds(cell) && places.valuesOf(cell).stream().allMatch(StValue.Known.class::isInstance))
                 .forEach(cell -> {
                     String name = portName(path)
                             + (variable.firstIndex() == null

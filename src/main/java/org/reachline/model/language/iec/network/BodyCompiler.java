@@ -11,13 +11,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.StExpressions;
 import org.reachline.model.language.iec.st.StLexer;
 import org.reachline.model.language.iec.st.StNames;
 import org.reachline.model.language.iec.st.StStatements;
 import org.reachline.model.language.iec.st.StTerm;
-import org.reachline.model.language.iec.st.Store;
 import org.reachline.model.language.iec.st.Variable;
 
 /** Compiles the ECC and the algorithms of one basic or simple block. An algorithm that no action names is not read. Use once. */
@@ -25,7 +25,7 @@ final class BodyCompiler implements StNames {
     private final Block block;
     private final Declarations declarations;
     private final Map<String, XmlNode> algorithms = new LinkedHashMap<>();
-    private final Map<String, Consumer<Store>> compiled = new HashMap<>();
+    private final Map<String, Consumer<CellStore>> compiled = new HashMap<>();
 
     /** Only the condition of a transition may name an event. */
     private boolean inCondition;
@@ -130,7 +130,7 @@ final class BodyCompiler implements StNames {
                                 () -> action.error("the event output " + action.get("Output") + " is not declared"));
     }
 
-    private Consumer<Store> algorithm(String name, XmlNode user) {
+    private Consumer<CellStore> algorithm(String name, XmlNode user) {
         if (name.isEmpty()) {
             return _ -> {};
         }

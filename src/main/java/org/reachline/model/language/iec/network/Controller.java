@@ -12,7 +12,7 @@ import org.reachline.model.language.iec.files.BlockOptions;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
 /**
@@ -21,7 +21,7 @@ import org.reachline.model.language.iec.st.Variable;
  * @param name that of its type, application or system
  * @param blocks all of them, the top one first
  */
-public record Controller(String name, List<Block> blocks, Boundary boundary, Location location) {
+public record Controller(String name, List<Block> blocks, ControllerInterface boundary, Location location) {
     private static final Pattern RANGE = Pattern.compile("([^=\\s]+)\\s*=\\s*(.+?)(?:\\s*\\.\\.\\s*(.+))?");
 
     /** Takes the root of a file. Throws {@link ModelException} at the first thing that is wrong or not supported. */
@@ -42,7 +42,10 @@ public record Controller(String name, List<Block> blocks, Boundary boundary, Loc
         Map<String, Variable> inputs = wiring.resolve(top);
         blocks.stream().filter(Block::hasAlgorithms).forEach(block -> new BodyCompiler(block, declarations).compile());
         return new Controller(
-                definition.name(), blocks, new Boundary(top, inputs, wiring.driven, options), definition.location());
+                definition.name(),
+                blocks,
+                new ControllerInterface(top, inputs, wiring.driven, options),
+                definition.location());
     }
 
     private static void applyRange(String line, List<Block> blocks, Declarations declarations, XmlNode top) {
@@ -65,8 +68,8 @@ public record Controller(String name, List<Block> blocks, Boundary boundary, Loc
                         + Spelling.suggestion(
                                 parts.group(1), all.stream().map(Variable::name).toList())));
         if (!variable.type().isTracked()
-                || !variable.type().fit(least).equals(new Value.Known(least))
-                || !variable.type().fit(greatest).equals(new Value.Known(greatest))) {
+                || !variable.type().fit(least).equals(new StValue.Known(least))
+                || !variable.type().fit(greatest).equals(new StValue.Known(greatest))) {
             throw new ModelException(
                     variable.location(),
                     "the range '%s' does not fit the type %s"

@@ -15,14 +15,14 @@ import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.iec.files.XmlNode;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.DataType;
 import org.reachline.model.language.iec.st.RuntimeFault;
 import org.reachline.model.language.iec.st.StExpressions;
 import org.reachline.model.language.iec.st.StLexer;
 import org.reachline.model.language.iec.st.StNames;
 import org.reachline.model.language.iec.st.StTerm;
-import org.reachline.model.language.iec.st.Store;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
 /** Reads declarations of variables with their initial values, and knows the global constants. Not thread-safe. */
@@ -92,7 +92,7 @@ final class Declarations implements StNames {
     Optional<Long> number(String text, XmlNode near) {
         try {
             List<StTerm> terms = new StExpressions(new StLexer(text, near.location(), false), this).initialValue();
-            return terms.size() == 1 && valueOf(terms.getFirst()) instanceof Value.Known(long number)
+            return terms.size() == 1 && valueOf(terms.getFirst()) instanceof StValue.Known(long number)
                     ? Optional.of(number)
                     : Optional.empty();
         } catch (ModelException | RuntimeFault _) {
@@ -116,14 +116,14 @@ final class Declarations implements StNames {
                 cell.initial = cell.type.fit(valueOf(term));
             }
         } catch (ModelException | RuntimeFault failure) {
-            Value unknown = new Value.Untracked("the value '%s', which cannot be worked out (%s)"
+            StValue unknown = new StValue.Untracked("the value '%s', which cannot be worked out (%s)"
                     .formatted(Excerpts.of(element.get(attribute), 60), failure.getMessage()));
             variable.cells().forEach(cell -> cell.initial = unknown);
         }
     }
 
-    private static Value valueOf(StTerm term) {
-        return term.look(new Store(cell -> cell.initial));
+    private static StValue valueOf(StTerm term) {
+        return term.look(new CellStore(cell -> cell.initial));
     }
 
     @Override

@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.StTerm;
-import org.reachline.model.language.iec.st.Store;
 
 /**
  * The execution control chart of one basic block.
@@ -19,7 +19,7 @@ public record Ecc(Cell current, List<EccState> states, List<EccTransition> trans
 
     /** An algorithm, and then an event. */
     public record Action(
-            Consumer<Store> algorithm, @Nullable Event output) {}
+            Consumer<CellStore> algorithm, @Nullable Event output) {}
 
     /** A transition between the states with two indexes. Transitions are compared by identity. */
     public static final class EccTransition {

@@ -6,7 +6,7 @@ import java.util.Map;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 
 /**
  * All that a controller can do, as cases over finitely many values. It has the case of every reaction that can occur, and may have
@@ -14,7 +14,7 @@ import org.reachline.model.language.iec.st.Value;
  *
  * @param values those of each cell that matters, with the initial one first. The cases name no other cell of the state.
  */
-public record Behaviour(Map<Cell, List<Value>> values, List<Case> cases) {
+public record Behaviour(Map<Cell, List<StValue>> values, List<Case> cases) {
     /**
      * Takes the cells that matter even if no reaction looks at them. Throws {@link ModelException} if the cases are too many.
      *
@@ -23,11 +23,11 @@ public record Behaviour(Map<Cell, List<Value>> values, List<Case> cases) {
      */
     public static Behaviour of(Controller controller, Collection<Cell> observed) {
         try {
-            return new StateSearch(controller, observed).run();
-        } catch (Effort.Exhausted _) {
+            return new UntimedSearch(controller, observed).run();
+        } catch (CaseBudget.Exhausted _) {
             try {
                 return new ValueClosure(controller, observed).run();
-            } catch (Effort.Exhausted _) {
+            } catch (CaseBudget.Exhausted _) {
                 throw new ModelException(
                         controller.location(),
                         "too large: the reactions of %s have too many cases; give its integers smaller ranges, or check a part of it"

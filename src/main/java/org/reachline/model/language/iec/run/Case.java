@@ -8,27 +8,27 @@ import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.RuntimeFault;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 
 /**
  * What a reaction does in all states that agree on some cells.
  *
  * @param reads the values that it needs, of the state and from outside
- * @param writes the new values. One that is {@link Value.Earlier} is a copy.
+ * @param writes the new values. One that is {@link StValue.Earlier} is a copy.
  * @param expired the cells of the timers that must have run out
  * @param story tells all but its cause
  * @param fault what ends it early. It then writes and sends nothing.
  */
 public record Case(
         Cause cause,
-        Map<Cell, Value> reads,
-        Map<Cell, Value> writes,
+        Map<Cell, StValue> reads,
+        Map<Cell, StValue> writes,
         List<Cell> expired,
         Set<Ecc.EccTransition> taken,
         List<Event> sent,
         String story,
         RuntimeFault.@Nullable Kind fault) {
-    Case with(Map<Cell, Value> otherReads, Map<Cell, Value> otherWrites) {
+    Case with(Map<Cell, StValue> otherReads, Map<Cell, StValue> otherWrites) {
         return new Case(cause, otherReads, otherWrites, expired, taken, sent, story, fault);
     }
 

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.RuntimeFault;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 
 /**
  * Finds a controller's cases, and the cells that matter: those that a case looks at, or copies to one that matters. It starts again
@@ -26,15 +26,15 @@ abstract class CaseSearch {
     /** An input with a wider range would give too many cases. */
     private static final int WIDEST_INPUT = 1 << 16;
 
-    final Effort effort = new Effort();
+    final CaseBudget budget = new CaseBudget();
     final CaseTree start;
     final List<CaseTree> recurring;
 
     /** The values so far of each cell that matters. */
-    final Map<Cell, List<Value>> values = new LinkedHashMap<>();
+    final Map<Cell, List<StValue>> values = new LinkedHashMap<>();
 
     private final int mostValues;
-    private final Map<Cell, List<Value>> inputValues = new HashMap<>();
+    private final Map<Cell, List<StValue>> inputValues = new HashMap<>();
 
     /** What each case of a tree comes to for the cells that matter. */
     private final IdentityHashMap<Case, List<Case>> sliced = new IdentityHashMap<>();
@@ -51,9 +51,9 @@ abstract class CaseSearch {
     /** An integer without a range may take so many values. */
     CaseSearch(Controller controller, Collection<Cell> observed, int mostValues) {
         this.mostValues = mostValues;
-        start = new CaseTree(new Cause.Start(), controller.boundary(), effort);
+        start = new CaseTree(new Cause.Start(), controller.boundary(), budget);
         recurring = Cause.recurring(controller).stream()
-                .map(cause -> new CaseTree(cause, controller.boundary(), effort))
+                .map(cause -> new CaseTree(cause, controller.boundary(), budget))
                 .toList();
         observed.forEach(cell -> values.put(cell, new ArrayList<>()));
     }
@@ -70,13 +70,13 @@ abstract class CaseSearch {
                 search();
                 return new Behaviour(values, cases);
             } catch (Widened _) {
-                effort.spend(values.size());
+                budget.spend(values.size());
             }
         }
     }
 
     /** Visits the cases of a tree in which each cell of the state has one of some values. The cells that it asks for matter. */
-    final void visit(CaseTree tree, Function<Cell, List<Value>> state, Consumer<Case> visitor) {
+    final void visit(CaseTree tree, Function<Cell, List<StValue>> state, Consumer<Case> visitor) {
         tree.visit(
                 cell -> {
                     if (cell.isChosen()) {
@@ -96,59 +96,59 @@ abstract class CaseSearch {
         }
     }
 
-    private List<Value> valuesOfInput(Cell input) {
+    private List<StValue> valuesOfInput(Cell input) {
         return inputValues.computeIfAbsent(input, _ -> {
             Cell.Range range = input.range != null ? input.range : input.type.isBool() ? new Cell.Range(0, 1) : null;
             if (range == null) {
                 return List.of(
                         input.type.isTracked()
-                                ? new Value.Untracked(
+                                ? new StValue.Untracked(
                                         "the input %s, which can have any value; give it a range, as in --range %s=0..3"
                                                 .formatted(input.name, input.name))
                                 : input.type.untracked());
             }
             if (Long.compareUnsigned(range.greatest() - range.least(), WIDEST_INPUT) >= 0) {
-                throw new Effort.Exhausted();
+                throw new CaseBudget.Exhausted();
             }
             return LongStream.rangeClosed(range.least(), range.greatest())
-                    .<Value>mapToObj(Value.Known::new)
+                    .<StValue>mapToObj(StValue.Known::new)
                     .toList();
         });
     }
 
     /** Drops the writes that do not matter, and splits the case by the inputs that it copies to the others. */
     private List<Case> slice(Case whole) {
-        Map<Cell, Value> writes = new LinkedHashMap<>(whole.writes());
+        Map<Cell, StValue> writes = new LinkedHashMap<>(whole.writes());
         writes.keySet().retainAll(values.keySet());
         List<Cell> sources = writes.values().stream()
-                .filter(Value.Earlier.class::isInstance)
-                .map(copy -> ((Value.Earlier) copy).cell())
+                .filter(StValue.Earlier.class::isInstance)
+                .map(copy -> ((StValue.Earlier) copy).cell())
                 .distinct()
                 .toList();
         requireAmongValues(sources.stream().filter(cell -> !cell.isChosen()).toList());
         List<Cell> inputs = sources.stream().filter(Cell::isChosen).toList();
         if (inputs.stream().mapToDouble(input -> valuesOfInput(input).size()).reduce(1, (a, b) -> a * b)
                 > WIDEST_INPUT) {
-            throw new Effort.Exhausted();
+            throw new CaseBudget.Exhausted();
         }
         List<Case> parts = new ArrayList<>();
-        for (List<Value> choice : Lists.cartesianProduct(Lists.transform(inputs, this::valuesOfInput))) {
-            Map<Cell, Value> reads = new LinkedHashMap<>(whole.reads());
+        for (List<StValue> choice : Lists.cartesianProduct(Lists.transform(inputs, this::valuesOfInput))) {
+            Map<Cell, StValue> reads = new LinkedHashMap<>(whole.reads());
             for (int index = 0; index < inputs.size(); index++) {
                 reads.put(inputs.get(index), choice.get(index));
             }
-            Map<Cell, Value> known = new LinkedHashMap<>(writes);
+            Map<Cell, StValue> known = new LinkedHashMap<>(writes);
             known.replaceAll((_, value) ->
-                    value instanceof Value.Earlier(Cell source) ? reads.getOrDefault(source, value) : value);
+                    value instanceof StValue.Earlier(Cell source) ? reads.getOrDefault(source, value) : value);
             // To write a timer restarts it, even with the value that it has.
             known.entrySet()
                     .removeIf(write -> write.getKey().kind != Cell.Kind.TIMER
                             && (write.getValue().equals(reads.get(write.getKey()))
-                                    || write.getValue().equals(new Value.Earlier(write.getKey()))));
+                                    || write.getValue().equals(new StValue.Earlier(write.getKey()))));
             if (inputs.isEmpty()) {
-                effort.spend(reads.size() + known.size());
+                budget.spend(reads.size() + known.size());
             } else {
-                effort.made(reads.size() + known.size());
+                budget.made(reads.size() + known.size());
             }
             parts.add(admit(whole.with(reads, known)));
         }
@@ -158,16 +158,16 @@ abstract class CaseSearch {
 
     /** Adds the values that a case writes, unless a counter would pass its limit. The case then ends in a fault. */
     private Case admit(Case found) {
-        for (Map.Entry<Cell, Value> write : found.writes().entrySet()) {
+        for (Map.Entry<Cell, StValue> write : found.writes().entrySet()) {
             Cell cell = write.getKey();
-            List<Value> held = requireNonNull(values.get(cell));
+            List<StValue> held = requireNonNull(values.get(cell));
             boolean limited = cell.kind != Cell.Kind.STATE
                     && cell.kind != Cell.Kind.TIMER
                     && cell.range == null
                     && countsOn(cell, found);
             if (limited
                     && held.size() >= mostValues
-                    && write.getValue() instanceof Value.Known
+                    && write.getValue() instanceof StValue.Known
                     && !held.contains(write.getValue())) {
                 return found.failing(new RuntimeFault(
                         RuntimeFault.Kind.TOO_MANY_VALUES,
@@ -176,7 +176,7 @@ abstract class CaseSearch {
             }
         }
         found.writes().forEach((cell, value) -> {
-            if (!(value instanceof Value.Earlier)) {
+            if (!(value instanceof StValue.Earlier)) {
                 var _ = indexOf(cell, value);
             }
         });
@@ -189,10 +189,10 @@ abstract class CaseSearch {
     }
 
     /** Returns the position of a value among a cell's, and adds it if it is new. */
-    final int indexOf(Cell cell, Value value) {
-        List<Value> held = requireNonNull(values.get(cell));
+    final int indexOf(Cell cell, StValue value) {
+        List<StValue> held = requireNonNull(values.get(cell));
         int index = held.indexOf(value);
-        effort.spend(1 + held.size() / 16);
+        budget.spend(1 + held.size() / 16);
         if (index >= 0) {
             return index;
         }

@@ -12,11 +12,11 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.network.Block;
-import org.reachline.model.language.iec.network.Boundary;
+import org.reachline.model.language.iec.network.ControllerInterface;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.RuntimeFault;
-import org.reachline.model.language.iec.st.Store;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 
 /**
  * The cases of one cause, as a decision tree over the cells that its reaction looks at. A branch is made when it is first needed,
@@ -24,16 +24,16 @@ import org.reachline.model.language.iec.st.Value;
  */
 final class CaseTree {
     private final Cause cause;
-    private final Boundary boundary;
-    private final Effort effort;
+    private final ControllerInterface boundary;
+    private final CaseBudget budget;
     private final Node root = new Node();
 
     /** The values that the cell of a choice between timers may have, by how many are left. */
-    private final Map<Cell, List<Value>> orders = new HashMap<>();
+    private final Map<Cell, List<StValue>> orders = new HashMap<>();
 
     /** It tests a cell, or is a leaf, or has not been run yet. */
     private static final class Node {
-        final Map<Value, Node> branches = new HashMap<>(4);
+        final Map<StValue, Node> branches = new HashMap<>(4);
 
         @Nullable
         Cell tested;
@@ -45,14 +45,14 @@ final class CaseTree {
         Case outcome;
     }
 
-    CaseTree(Cause cause, Boundary boundary, Effort effort) {
+    CaseTree(Cause cause, ControllerInterface boundary, CaseBudget budget) {
         this.cause = cause;
         this.boundary = boundary;
-        this.effort = effort;
+        this.budget = budget;
     }
 
     /** Visits the cases that are possible if each cell has one of some values. A case is always the same object. */
-    void visit(Function<Cell, List<Value>> values, Consumer<Case> visitor) {
+    void visit(Function<Cell, List<StValue>> values, Consumer<Case> visitor) {
         visit(
                 root,
                 new HashMap<>(),
@@ -60,11 +60,12 @@ final class CaseTree {
                 visitor);
     }
 
-    private void visit(Node node, Map<Cell, Value> path, Function<Cell, List<Value>> values, Consumer<Case> visitor) {
+    private void visit(
+            Node node, Map<Cell, StValue> path, Function<Cell, List<StValue>> values, Consumer<Case> visitor) {
         if (!node.isLeaf && node.tested == null) {
             grow(node, path, values);
         }
-        effort.spend(1);
+        budget.spend(1);
         Cell cell = node.tested;
         if (cell == null) {
             if (node.outcome != null) {
@@ -72,7 +73,7 @@ final class CaseTree {
             }
             return;
         }
-        List<Value> choices = values.apply(cell);
+        List<StValue> choices = values.apply(cell);
         // The visitor may add values.
         for (int index = 0; index < choices.size(); index++) {
             path.put(cell, choices.get(index));
@@ -82,13 +83,13 @@ final class CaseTree {
     }
 
     /** Runs the reaction with the first value of each cell that the path leaves open, and adds the nodes for that run. */
-    private void grow(Node start, Map<Cell, Value> path, Function<Cell, List<Value>> values) {
-        Store store = new Store(cell ->
+    private void grow(Node start, Map<Cell, StValue> path, Function<Cell, List<StValue>> values) {
+        CellStore store = new CellStore(cell ->
                 path.containsKey(cell) ? path.get(cell) : values.apply(cell).getFirst());
         Case outcome = run(store);
-        effort.ran(store);
+        budget.ran(store);
         Node node = start;
-        for (Map.Entry<Cell, Value> read : store.reads.entrySet()) {
+        for (Map.Entry<Cell, StValue> read : store.reads.entrySet()) {
             if (!path.containsKey(read.getKey())) {
                 node.tested = read.getKey();
                 node = node.branches.computeIfAbsent(read.getValue(), _ -> new Node());
@@ -98,7 +99,7 @@ final class CaseTree {
         node.outcome = outcome;
     }
 
-    private @Nullable Case run(Store store) {
+    private @Nullable Case run(CellStore store) {
         Reaction reaction = new Reaction(store, boundary, _ -> {});
         List<Block> expiring = cause instanceof Cause.Expiry expiry ? expiring(expiry, store) : List.of();
         if (cause instanceof Cause.Expiry && expiring.isEmpty()) {
@@ -116,11 +117,11 @@ final class CaseTree {
         } catch (RuntimeFault failure) {
             fault = failure;
         }
-        Map<Cell, Value> writes = new LinkedHashMap<>(store.writes);
+        Map<Cell, StValue> writes = new LinkedHashMap<>(store.writes);
         writes.keySet().removeIf(cell -> cell.kind == Cell.Kind.TEMPORARY);
         writes.replaceAll((_, value) ->
-                value instanceof Value.Earlier(Cell source) ? store.reads.getOrDefault(source, value) : value);
-        Map<Cell, Value> reads = new LinkedHashMap<>(store.reads);
+                value instanceof StValue.Earlier(Cell source) ? store.reads.getOrDefault(source, value) : value);
+        Map<Cell, StValue> reads = new LinkedHashMap<>(store.reads);
         reads.keySet().removeIf(cell -> cell.kind == Cell.Kind.ORDER);
         List<Cell> expired =
                 expiring.stream().map(timer -> requireNonNull(timer.timer)).toList();
@@ -130,7 +131,7 @@ final class CaseTree {
     }
 
     /** Returns the timers that the store's choices name, or none if one of them is not running. */
-    private List<Block> expiring(Cause.Expiry expiry, Store store) {
+    private List<Block> expiring(Cause.Expiry expiry, CellStore store) {
         List<Block> left = new ArrayList<>(expiry.timers());
         List<Block> chosen = new ArrayList<>();
         while (!left.isEmpty()) {
@@ -138,14 +139,14 @@ final class CaseTree {
             orders.computeIfAbsent(
                     order,
                     _ -> IntStream.rangeClosed(0, left.size())
-                            .<Value>mapToObj(Value.Known::new)
+                            .<StValue>mapToObj(StValue.Known::new)
                             .toList());
             int position = (int) store.number(store.get(order), "the order of timers", order.location);
             if (position == left.size()) {
                 break;
             }
             chosen.add(left.remove(position));
-            if (store.look(store.get(requireNonNull(chosen.getLast().timer))).equals(Value.ZERO)) {
+            if (store.look(store.get(requireNonNull(chosen.getLast().timer))).equals(StValue.ZERO)) {
                 return List.of();
             }
         }

@@ -13,13 +13,13 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.model.language.iec.network.Block;
-import org.reachline.model.language.iec.network.Boundary;
+import org.reachline.model.language.iec.network.ControllerInterface;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.model.language.iec.st.RuntimeFault;
-import org.reachline.model.language.iec.st.Store;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.iec.st.Variable;
 
 /**
@@ -37,14 +37,14 @@ public final class Reaction {
 
     final Story story = new Story();
 
-    private final Store store;
-    private final Boundary boundary;
+    private final CellStore store;
+    private final ControllerInterface boundary;
     private final Consumer<Event> deliveries;
     private final Queue<Event> queue = new ArrayDeque<>();
     private final Multiset<Cell> chosen = HashMultiset.create();
 
     /** The listener is told of each event that is taken from the queue. */
-    public Reaction(Store store, Boundary boundary, Consumer<Event> deliveries) {
+    public Reaction(CellStore store, ControllerInterface boundary, Consumer<Event> deliveries) {
         this.store = store;
         this.boundary = boundary;
         this.deliveries = deliveries;
@@ -58,7 +58,7 @@ public final class Reaction {
     /** Queues the answers to a timer that expires. */
     public void expire(Block timer) {
         Cell running = requireNonNull(timer.timer);
-        store.writes.put(running, timer.type.equals("E_CYCLE") ? store.look(store.get(running)) : Value.ZERO);
+        store.writes.put(running, timer.type.equals("E_CYCLE") ? store.look(store.get(running)) : StValue.ZERO);
         timer.eventOutputs.values().forEach(this::send);
     }
 
@@ -153,7 +153,7 @@ public final class Reaction {
             return;
         }
         int state = (int) store.number(store.get(ecc.current()), "a state", event.location);
-        store.writes.put(event.occurs, Value.ONE);
+        store.writes.put(event.occurs, StValue.ONE);
         for (boolean first = true; ; first = false) {
             Ecc.EccState source = ecc.states().get(state);
             Ecc.EccTransition next = source.exits().stream()
@@ -170,7 +170,7 @@ public final class Reaction {
             state = next.target;
             Ecc.EccState target = ecc.states().get(state);
             store.spend(next.location);
-            store.writes.put(ecc.current(), new Value.Known(state));
+            store.writes.put(ecc.current(), new StValue.Known(state));
             taken.add(next);
             story.move(block, first ? event : null, source.name(), target.name());
             act(target.actions());
@@ -236,10 +236,10 @@ public final class Reaction {
             Variable qualifier = block.inputs.get("QI");
             for (int index = 0; index < cells.size(); index++) {
                 Cell input = source.cells().get(index);
-                Value value = block.kind != Block.Kind.IO || !key.equals("QO")
+                StValue value = block.kind != Block.Kind.IO || !key.equals("QO")
                         ? store.get(input.repetition(chosen.add(input, 1)))
                         : qualifier == null || qualifier.cells().isEmpty()
-                                ? Value.ONE
+                                ? StValue.ONE
                                 : store.get(qualifier.cells().getFirst());
                 store.put(cells.get(index), value, event.location);
             }
@@ -249,10 +249,10 @@ public final class Reaction {
     /** Only E_RDELAY heeds START while it runs. A timer runs for at least 1 ms. */
     private void control(Block timer, Event event) {
         Cell running = requireNonNull(timer.timer);
-        boolean runs = !store.look(store.get(running)).equals(Value.ZERO);
+        boolean runs = !store.look(store.get(running)).equals(StValue.ZERO);
         Variable duration = timer.inputs.get("DT");
         if (event.key().equals("STOP") && runs) {
-            store.writes.put(running, Value.ZERO);
+            store.writes.put(running, StValue.ZERO);
             story.add(() -> (timer.path + " stops").strip());
         } else if (event.key().equals("START")
                 && duration != null
@@ -260,7 +260,7 @@ public final class Reaction {
                 && (!runs || timer.type.equals("E_RDELAY"))) {
             long millis =
                     Math.max(1, store.number(store.get(duration.cells().getFirst()), "a timer", running.location));
-            store.writes.put(running, new Value.Known(millis));
+            store.writes.put(running, new StValue.Known(millis));
             story.add(() -> (timer.path + " starts for " + millis + "ms").strip());
         }
     }

@@ -6,7 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 
 /** Finds the cases of all combinations of the cells' values, and adds the values that they write until there are no more. */
 final class ValueClosure extends CaseSearch {
@@ -32,8 +32,8 @@ final class ValueClosure extends CaseSearch {
 
     private void addCopies(Case found) {
         found.writes().forEach((cell, value) -> {
-            if (value instanceof Value.Earlier(Cell source)) {
-                for (Value copied : List.copyOf(requireNonNull(values.get(source)))) {
+            if (value instanceof StValue.Earlier(Cell source)) {
+                for (StValue copied : List.copyOf(requireNonNull(values.get(source)))) {
                     var _ = indexOf(cell, copied);
                 }
             }

@@ -36,7 +36,7 @@ public final class Cell {
     public final Kind kind;
     public final Location location;
     public DataType type;
-    public Value initial = Value.ZERO;
+    public StValue initial = StValue.ZERO;
     public @Nullable Range range;
 
     private final List<Cell> repetitions = new ArrayList<>();

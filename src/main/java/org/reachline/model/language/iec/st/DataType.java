@@ -44,32 +44,32 @@ public record DataType(String name, int bits, boolean signed) {
     }
 
     /** Returns a number as a variable of this type holds it: an integer wraps around. */
-    public Value fit(long number) {
+    public StValue fit(long number) {
         if (!isTracked()) {
             return untracked();
         }
         if (isBool()) {
-            return Value.of(number != 0);
+            return StValue.of(number != 0);
         }
         int unused = Long.SIZE - bits;
         long wrapped = signed ? number << unused >> unused : number << unused >>> unused;
         return !signed && wrapped < 0
-                ? new Value.Untracked("a " + name + " of 2^63 or more")
-                : new Value.Known(wrapped);
+                ? new StValue.Untracked("a " + name + " of 2^63 or more")
+                : new StValue.Known(wrapped);
     }
 
     /** Takes a value that has been looked at. */
-    public Value fit(Value value) {
-        return value instanceof Value.Known(long number) ? fit(number) : isTracked() ? value : untracked();
+    public StValue fit(StValue value) {
+        return value instanceof StValue.Known(long number) ? fit(number) : isTracked() ? value : untracked();
     }
 
-    public Value untracked() {
-        return new Value.Untracked("a value of type " + name);
+    public StValue untracked() {
+        return new StValue.Untracked("a value of type " + name);
     }
 
     /** Writes a value as Structured Text would. */
-    public String spell(Value value) {
-        if (!(value instanceof Value.Known(long number))) {
+    public String spell(StValue value) {
+        if (!(value instanceof StValue.Known(long number))) {
             return "?";
         }
         return isBool() ? (number == 0 ? "FALSE" : "TRUE") : number + (equals(TIME) ? "ms" : "");

@@ -42,7 +42,7 @@ public final class StExpressions {
      */
     record Access(
             Variable variable,
-            Function<Store, Optional<Cell>> cell,
+            Function<CellStore, Optional<Cell>> cell,
             boolean isWholeArray,
             int bit,
             boolean isConstant) {}
@@ -80,7 +80,7 @@ public final class StExpressions {
 
     private StTerm bracketedGuard() {
         tokens.expect("[");
-        StTerm guard = tokens.at("]") ? StTerm.constant(DataType.BOOL, Value.ONE, tokens.location()) : expression();
+        StTerm guard = tokens.at("]") ? StTerm.constant(DataType.BOOL, StValue.ONE, tokens.location()) : expression();
         tokens.expect("]");
         return guard;
     }
@@ -154,7 +154,7 @@ public final class StExpressions {
             return StOperators.not(tokens.nested(this::unary), location);
         }
         if (tokens.at("-", "+")) {
-            StTerm zero = StTerm.constant(DataType.ANY_INT, Value.ZERO, location);
+            StTerm zero = StTerm.constant(DataType.ANY_INT, StValue.ZERO, location);
             return StOperators.binary(tokens.take(), zero, tokens.nested(this::unary), location);
         }
         if (tokens.accept("(")) {
@@ -218,9 +218,9 @@ public final class StExpressions {
         return new StTerm(
                 DataType.BOOL,
                 store -> {
-                    Value value = whole.look(store);
-                    return value instanceof Value.Known(long number)
-                            ? Value.of((number >> access.bit() & 1) != 0)
+                    StValue value = whole.look(store);
+                    return value instanceof StValue.Known(long number)
+                            ? StValue.of((number >> access.bit() & 1) != 0)
                             : value;
                 },
                 location);
@@ -266,7 +266,7 @@ public final class StExpressions {
         }
         StTerm index = inner();
         tokens.expect("]");
-        Function<Store, Optional<Cell>> element = store -> {
+        Function<CellStore, Optional<Cell>> element = store -> {
             long number = store.number(index.code().apply(store), "an index", location);
             if (number < firstIndex || number >= firstIndex + variable.cells().size()) {
                 throw new RuntimeFault(

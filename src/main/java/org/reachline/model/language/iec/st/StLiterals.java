@@ -40,7 +40,7 @@ final class StLiterals {
         int hash = Character.isDigit(token.charAt(0)) ? -1 : token.indexOf('#');
         String text = token.substring(hash + 1).replace("_", "");
         if (text.equals("TRUE") || text.equals("FALSE")) {
-            return StTerm.constant(DataType.BOOL, Value.of(text.equals("TRUE")), location);
+            return StTerm.constant(DataType.BOOL, StValue.of(text.equals("TRUE")), location);
         }
         DataType type = hash >= 0
                 ? DataType.named(token.substring(0, hash))
@@ -59,7 +59,7 @@ final class StLiterals {
         return StTerm.constant(type, type.untracked(), location);
     }
 
-    private static Value integer(String text, DataType type) {
+    private static StValue integer(String text, DataType type) {
         Matcher parts = INTEGER.matcher(text);
         if (!parts.matches()) {
             throw new NumberFormatException();
@@ -68,10 +68,10 @@ final class StLiterals {
         BigInteger number = new BigInteger(parts.group(1) + parts.group(3), radix);
         return number.bitLength() < Long.SIZE
                 ? type.fit(number.longValue())
-                : new Value.Untracked("a number of 2^63 or more");
+                : new StValue.Untracked("a number of 2^63 or more");
     }
 
-    private static Value time(String text) {
+    private static StValue time(String text) {
         if (!TIME.matcher(text).matches()) {
             throw new NumberFormatException();
         }
@@ -81,7 +81,7 @@ final class StLiterals {
                 .map(part -> new BigDecimal(part.group(1)).multiply(new BigDecimal(MILLIS.get(part.group(2)))))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
         return millis.stripTrailingZeros().scale() > 0
-                ? new Value.Untracked("a time that is no whole number of milliseconds")
-                : new Value.Known(millis.longValueExact() * (text.startsWith("-") ? -1 : 1));
+                ? new StValue.Untracked("a time that is no whole number of milliseconds")
+                : new StValue.Known(millis.longValueExact() * (text.startsWith("-") ? -1 : 1));
     }
 }

@@ -56,8 +56,8 @@ public final class StOperators {
         return new StTerm(
                 type,
                 store -> {
-                    Value value = operand.look(store);
-                    return value instanceof Value.Known(long number)
+                    StValue value = operand.look(store);
+                    return value instanceof StValue.Known(long number)
                             ? type.fit(type.isBool() ? 1 - number : ~number)
                             : value;
                 },
@@ -78,23 +78,24 @@ public final class StOperators {
         DataType type = COMPARISONS.contains(operator) ? DataType.BOOL : operands;
         LongBinaryOperator operation = operation(operator);
         boolean divides = operator.equals("/") || operator.equals("MOD");
-        Value absorbing =
-                !type.isBool() ? null : operator.equals("AND") ? Value.ZERO : operator.equals("OR") ? Value.ONE : null;
+        StValue absorbing = !type.isBool()
+                ? null
+                : operator.equals("AND") ? StValue.ZERO : operator.equals("OR") ? StValue.ONE : null;
         return new StTerm(
                 type,
                 store -> {
-                    Value first = left.look(store);
+                    StValue first = left.look(store);
                     if (first.equals(absorbing)) {
                         return first;
                     }
-                    Value second = right.look(store);
+                    StValue second = right.look(store);
                     if (divides && store.number(second, "a division", location) == 0) {
                         throw new RuntimeFault(RuntimeFault.Kind.DIVISION_BY_ZERO, "division by zero", location);
                     }
-                    if (first instanceof Value.Known(long one) && second instanceof Value.Known(long other)) {
+                    if (first instanceof StValue.Known(long one) && second instanceof StValue.Known(long other)) {
                         return type.fit(operation.applyAsLong(one, other));
                     }
-                    return second.equals(absorbing) || first instanceof Value.Known ? second : first;
+                    return second.equals(absorbing) || first instanceof StValue.Known ? second : first;
                 },
                 location);
     }
@@ -168,7 +169,7 @@ public final class StOperators {
             case "NOT" -> not(first, location);
             case "MOVE" -> first;
             case "ABS" -> {
-                StTerm zero = StTerm.constant(DataType.ANY_INT, Value.ZERO, location);
+                StTerm zero = StTerm.constant(DataType.ANY_INT, StValue.ZERO, location);
                 yield select(binary("<", first, zero, location), first, binary("-", zero, first, location));
             }
             case "SEL" -> select(first, arguments.get(1), arguments.get(2));
@@ -189,8 +190,8 @@ public final class StOperators {
         return new StTerm(
                 wider(ifFalse.type(), ifTrue.type()),
                 store -> {
-                    Value chosen = choice.look(store);
-                    return chosen instanceof Value.Known(long number)
+                    StValue chosen = choice.look(store);
+                    return chosen instanceof StValue.Known(long number)
                             ? (number == 0 ? ifFalse : ifTrue).code().apply(store)
                             : chosen;
                 },

@@ -20,10 +20,10 @@ public final class StStatements {
     }
 
     private interface Code {
-        Flow run(Store store);
+        Flow run(CellStore store);
     }
 
-    private record Branch(Predicate<Store> test, Code body) {}
+    private record Branch(Predicate<CellStore> test, Code body) {}
 
     private final StLexer tokens;
     private final StExpressions expressions;
@@ -33,7 +33,7 @@ public final class StStatements {
         expressions = new StExpressions(tokens, names);
     }
 
-    public static Consumer<Store> compile(StLexer tokens, StNames names) {
+    public static Consumer<CellStore> compile(StLexer tokens, StNames names) {
         if (tokens.accept("ALGORITHM")) {
             var _ = tokens.name();
         }
@@ -125,11 +125,11 @@ public final class StStatements {
         }
         List<Cell> cells = target.variable().cells();
         return store -> {
-            List<Value> results =
+            List<StValue> results =
                     values.stream().map(value -> value.code().apply(store)).toList();
             for (int index = 0; index < cells.size(); index++) {
-                Value missing =
-                        results.isEmpty() || values.getFirst().type().isTracked() ? Value.ZERO : results.getFirst();
+                StValue missing =
+                        results.isEmpty() || values.getFirst().type().isTracked() ? StValue.ZERO : results.getFirst();
                 store.put(cells.get(index), index < results.size() ? results.get(index) : missing, location);
             }
             return Flow.NEXT;
@@ -138,7 +138,7 @@ public final class StStatements {
 
     private static Code assign(Access target, StTerm value) {
         return store -> {
-            Value result = value.code().apply(store);
+            StValue result = value.code().apply(store);
             target.cell()
                     .apply(store)
                     .ifPresent(cell -> store.put(
@@ -151,12 +151,12 @@ public final class StStatements {
         };
     }
 
-    private static Value withBit(Value word, int bit, Value truth) {
-        if (!(word instanceof Value.Known(long bits))) {
+    private static StValue withBit(StValue word, int bit, StValue truth) {
+        if (!(word instanceof StValue.Known(long bits))) {
             return word;
         }
-        return truth instanceof Value.Known(long set)
-                ? new Value.Known(set == 0 ? bits & ~(1L << bit) : bits | 1L << bit)
+        return truth instanceof StValue.Known(long set)
+                ? new StValue.Known(set == 0 ? bits & ~(1L << bit) : bits | 1L << bit)
                 : truth;
     }
 
@@ -174,7 +174,7 @@ public final class StStatements {
             }
             DataType type = DataType.named(tokens.name());
             StTerm initial =
-                    tokens.accept(":=") ? expressions.expression() : StTerm.constant(type, Value.ZERO, location);
+                    tokens.accept(":=") ? expressions.expression() : StTerm.constant(type, StValue.ZERO, location);
             tokens.expect(";");
             for (String name : names) {
                 Variable variable = Variable.of(name, Cell.Kind.TEMPORARY, type, null, location);
@@ -246,11 +246,13 @@ public final class StStatements {
         Code start = assignment(counter, location);
         tokens.expect("TO");
         StTerm last = expressions.expression();
-        StTerm step =
-                tokens.accept("BY") ? expressions.expression() : StTerm.constant(DataType.ANY_INT, Value.ONE, location);
+        StTerm step = tokens.accept("BY")
+                ? expressions.expression()
+                : StTerm.constant(DataType.ANY_INT, StValue.ONE, location);
         tokens.expect("DO");
         StTerm value = StExpressions.read(counter, location);
-        StTerm rises = StOperators.binary(">", step, StTerm.constant(DataType.ANY_INT, Value.ZERO, location), location);
+        StTerm rises =
+                StOperators.binary(">", step, StTerm.constant(DataType.ANY_INT, StValue.ZERO, location), location);
         StTerm upTo = StOperators.binary("<=", value, last, location);
         StTerm downTo = StOperators.binary(">=", value, last, location);
         Code advance = assign(counter, StOperators.binary("+", value, step, location));
@@ -264,7 +266,7 @@ public final class StStatements {
     }
 
     /** It goes on while the tests before and after the body hold. */
-    private static Code loop(Predicate<Store> before, Code body, Predicate<Store> after, Location location) {
+    private static Code loop(Predicate<CellStore> before, Code body, Predicate<CellStore> after, Location location) {
         return store -> {
             while (before.test(store)) {
                 store.spend(location);

@@ -51,9 +51,9 @@ class StStatementsTest implements StNames {
             (* n := 1; *) r := SQRT(1.5E3) * n; s := 'it$'s'; /* ; */ n := 4; // n := 5; | 4
             """)
     void anAlgorithmComputesWhatTheStandardSays(String text, long result) {
-        Store store = run(text);
+        CellStore store = run(text);
 
-        assertThat(store.look(store.get(variables.get("N").cells().getFirst()))).isEqualTo(new Value.Known(result));
+        assertThat(store.look(store.get(variables.get("N").cells().getFirst()))).isEqualTo(new StValue.Known(result));
     }
 
     @ParameterizedTest
@@ -102,8 +102,8 @@ class StStatementsTest implements StNames {
         assertThat(run("n := i; c := a; b := FALSE AND u > 0;").reads).isEmpty();
     }
 
-    private Store run(String text) {
-        Store store = new Store(cell -> cell.initial);
+    private CellStore run(String text) {
+        CellStore store = new CellStore(cell -> cell.initial);
         StStatements.compile(new StLexer(text, START, true), this).accept(store);
         return store;
     }

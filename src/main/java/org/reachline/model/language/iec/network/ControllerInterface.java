@@ -15,7 +15,7 @@ import org.reachline.model.language.iec.st.Variable;
  * What passes between a controller and its environment: the top block's interface, its adapters, and its I/O blocks. Each has the
  * path under which the environment knows it. It is not changed once it is made.
  */
-public final class Boundary {
+public final class ControllerInterface {
     /** They are queued once, in this order, before anything else happens. */
     public final List<Event> atStart = new ArrayList<>();
 
@@ -30,7 +30,7 @@ public final class Boundary {
     public final Map<String, Variable> dataOut = new LinkedHashMap<>();
 
     /** The inputs are those of the top block, and the driven events those at which a connection ends. */
-    Boundary(Block top, Map<String, Variable> inputs, Set<Event> driven, BlockOptions options) {
+    ControllerInterface(Block top, Map<String, Variable> inputs, Set<Event> driven, BlockOptions options) {
         inputs.values().forEach(input -> dataIn.put(input.name(), input));
         top.outputs.forEach((key, output) -> dataOut.put(
                 output.name(),
@@ -63,7 +63,9 @@ public final class Boundary {
             Stream.ofNullable(block.eventOutputs.get("COLD")).forEach(atStart::add);
         } else if (block.kind == Block.Kind.IO) {
             expose(block, block.path);
-            block.eventOutputs.values().stream().filter(Boundary::isAnswer).forEach(eventsIn::remove);
+            block.eventOutputs.values().stream()
+                    .filter(ControllerInterface::isAnswer)
+                    .forEach(eventsIn::remove);
             eventsOut.remove(block.eventInputs.get("INIT"));
             Stream.ofNullable(block.outputs.get("QO")).forEach(answer -> dataIn.remove(answer.name()));
         } else if (block.kind == Block.Kind.ADAPTER && block.parent != null && block.parent.parent == null) {

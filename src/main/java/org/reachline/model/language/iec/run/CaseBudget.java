@@ -1,10 +1,10 @@
 package org.reachline.model.language.iec.run;
 
-import org.reachline.model.language.iec.st.Store;
+import org.reachline.model.language.iec.st.CellStore;
 import org.reachline.platform.memory.JobBudget;
 
 /** Bounds one search for cases by counting its work, so that a file is read alike on every machine. Not thread-safe. */
-final class Effort {
+final class CaseBudget {
     /** Some seconds of visiting nodes. */
     private static final long MOST_STEPS = 60_000_000;
 
@@ -40,7 +40,7 @@ final class Effort {
         spend(cells);
     }
 
-    void ran(Store store) {
+    void ran(CellStore store) {
         if (store.reads.size() > MOST_READS) {
             throw new Exhausted();
         }

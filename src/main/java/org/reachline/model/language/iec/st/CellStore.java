@@ -10,51 +10,51 @@ import org.reachline.model.language.diagnostic.ModelException;
  * The variables during one reaction. It asks for a cell's earlier value only when that matters, so the reaction stands for all
  * states that agree on what it has {@link #reads read}. Not thread-safe.
  */
-public final class Store {
+public final class CellStore {
     /** So many deliveries, ECC transitions and turns of loops count as a reaction that never ends. */
     private static final int MOST_WORK = 20_000;
 
     /** The earlier values that were looked at, in that order. */
-    public final Map<Cell, Value> reads = new LinkedHashMap<>();
+    public final Map<Cell, StValue> reads = new LinkedHashMap<>();
 
     /** The present values of the cells that were assigned. */
-    public final Map<Cell, Value> writes = new LinkedHashMap<>();
+    public final Map<Cell, StValue> writes = new LinkedHashMap<>();
 
-    private final Function<Cell, Value> earlier;
+    private final Function<Cell, StValue> earlier;
     private int work;
 
-    public Store(Function<Cell, Value> earlier) {
+    public CellStore(Function<Cell, StValue> earlier) {
         this.earlier = earlier;
     }
 
     /** Returns a cell's present value without looking at it. */
-    public Value get(Cell cell) {
-        Value written = writes.get(cell);
-        return written != null ? written : cell.kind == Cell.Kind.TEMPORARY ? Value.ZERO : new Value.Earlier(cell);
+    public StValue get(Cell cell) {
+        StValue written = writes.get(cell);
+        return written != null ? written : cell.kind == Cell.Kind.TEMPORARY ? StValue.ZERO : new StValue.Earlier(cell);
     }
 
     /** Returns a known or an untracked value. */
-    public Value look(Value value) {
-        return value instanceof Value.Earlier(Cell cell) ? reads.computeIfAbsent(cell, earlier) : value;
+    public StValue look(StValue value) {
+        return value instanceof StValue.Earlier(Cell cell) ? reads.computeIfAbsent(cell, earlier) : value;
     }
 
     /** Returns the number that a value is. Throws {@link ModelException}, with what it decides, if that is not tracked. */
-    public long number(Value value, String decided, Location location) {
+    public long number(StValue value, String decided, Location location) {
         return switch (look(value)) {
-            case Value.Known(long number) -> number;
-            case Value.Untracked(String what) ->
+            case StValue.Known(long number) -> number;
+            case StValue.Untracked(String what) ->
                 throw new ModelException(location, "not supported: " + decided + " depends on " + what);
-            case Value.Earlier _ -> throw new IllegalStateException();
+            case StValue.Earlier _ -> throw new IllegalStateException();
         };
     }
 
-    public void put(Cell cell, Value value, Location location) {
+    public void put(Cell cell, StValue value, Location location) {
         Cell.Range range = cell.range;
-        if (range == null && value instanceof Value.Earlier(Cell source) && source.type.equals(cell.type)) {
+        if (range == null && value instanceof StValue.Earlier(Cell source) && source.type.equals(cell.type)) {
             writes.put(cell, value);
             return;
         }
-        Value held = cell.type.isTracked() ? cell.type.fit(look(value)) : cell.type.untracked();
+        StValue held = cell.type.isTracked() ? cell.type.fit(look(value)) : cell.type.untracked();
         if (range != null) {
             long number = number(held, "the range of " + cell.name, location);
             if (number < range.least() || number > range.greatest()) {

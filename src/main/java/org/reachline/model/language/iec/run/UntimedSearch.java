@@ -12,11 +12,11 @@ import java.util.Queue;
 import java.util.Set;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.Value;
+import org.reachline.model.language.iec.st.StValue;
 import org.reachline.platform.memory.JobBudget;
 
 /** Finds the cases by a search of the controller's states, in which any running timer may expire and any event may come. */
-final class StateSearch extends CaseSearch {
+final class UntimedSearch extends CaseSearch {
     /** Enough for a counter of one byte. */
     private static final int MOST_VALUES = 256;
 
@@ -31,7 +31,7 @@ final class StateSearch extends CaseSearch {
     private final Queue<int[]> open = new ArrayDeque<>();
     private final Object2IntOpenHashMap<Cell> positions = new Object2IntOpenHashMap<>();
 
-    StateSearch(Controller controller, Collection<Cell> observed) {
+    UntimedSearch(Controller controller, Collection<Cell> observed) {
         super(controller, observed, MOST_VALUES);
     }
 
@@ -56,19 +56,19 @@ final class StateSearch extends CaseSearch {
             int[] next = state.clone();
             found.writes()
                     .forEach((cell, value) -> next[positions.getInt(cell)] = indexOf(
-                            cell, value instanceof Value.Earlier(Cell source) ? valueIn(state, source) : value));
-            effort.spend(1 + next.length / 8);
+                            cell, value instanceof StValue.Earlier(Cell source) ? valueIn(state, source) : value));
+            budget.spend(1 + next.length / 8);
             if (seen.add(next)) {
                 JobBudget.spend(1);
                 if (seen.size() > MOST_STATES || (long) seen.size() * next.length > MOST_STORED) {
-                    throw new Effort.Exhausted();
+                    throw new CaseBudget.Exhausted();
                 }
                 open.add(next);
             }
         });
     }
 
-    private Value valueIn(int[] state, Cell cell) {
+    private StValue valueIn(int[] state, Cell cell) {
         return requireNonNull(values.get(cell)).get(state[positions.getInt(cell)]);
     }
 }

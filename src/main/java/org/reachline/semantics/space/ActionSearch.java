@@ -166,7 +166,7 @@ final class ActionSearch {
     private Optional<List<Literal>> literals(LocalTransition transition) {
         List<Literal> literals = new ArrayList<>(transition.conditions());
         for (Trigger trigger : transition.triggers()) {
-            if (Collections.disjoint(trigger.drivers(), fired)) {
+            if (!hasFiredDriver(trigger)) {
                 if (trigger.input() == Trigger.NO_INPUT) {
                     return Optional.empty();
                 }
@@ -179,6 +179,16 @@ final class ActionSearch {
             }
         }
         return Optional.of(literals);
+    }
+
+    /** A trigger may have thousands of drivers, and a step has few transitions. */
+    private boolean hasFiredDriver(Trigger trigger) {
+        for (Integer transition : fired) {
+            if (trigger.drivers().contains(transition)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean fits(LocalTransition transition) {

@@ -2,6 +2,7 @@ package org.reachline.semantics.space;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -131,7 +132,8 @@ final class NetCutter {
             }
         }
         int input = outside.isEmpty() ? Trigger.NO_INPUT : input(new Input.Event(List.copyOf(outside)));
-        return new Trigger(List.copyOf(inside), input);
+        // This list answers contains() by hashing.
+        return new Trigger(ImmutableSet.copyOf(inside).asList(), input);
     }
 
     private int own(int place) {

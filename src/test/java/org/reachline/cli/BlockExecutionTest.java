@@ -217,6 +217,18 @@ class BlockExecutionTest {
     }
 
     @Test
+    void aVariableWithNegativeValuesIsNamedWithOneOfThem() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("GO")
+                .vars("Output", "N INT")
+                .on("GO", "N := -5;")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("\"Top.N=0\" and EF \"Top.N=-5\"", top)).isTrue();
+        assertThat(commands.run("query", top, "Top.N == 0").exitCode()).isEqualTo(2);
+    }
+
+    @Test
     void manyIndependentBlocksAreReadWithoutTheirProduct() throws IOException {
         new BlockXml("Toggle")
                 .in("NDT")

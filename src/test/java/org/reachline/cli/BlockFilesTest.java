@@ -155,6 +155,11 @@ class BlockFilesTest {
                     .containsPattern("Setter.fbt:\\d+:\\d+: ")
                     .contains(row[2]);
         }
+        setter("1").write(project, "fbt");
+        assertThat(commands.check(
+                        2,
+                        new BlockXml("Top").block("set", "Setter", "inner.N=3").write(project, "fbt")))
+                .contains("the parameter inner.N");
         assertThat(commands.check(2, new BlockXml("Loop").block("self", "Loop").write(project, "fbt")))
                 .contains("contains itself");
         assertThat(commands.check(2, setter("1").write(project, "fbt"), "--range", "M=0..1"))

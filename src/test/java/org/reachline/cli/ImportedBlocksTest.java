@@ -97,6 +97,7 @@ class ImportedBlocksTest {
                   instance clock : Clock  instance plc : Slow
                   connect clock.tick -> plc.GO
                   invariant small : plc.count.N <= %s and (plc.count.ECC.Full implies plc.count.N == 0)
+                  property quoted : EF "plc.count.ECC.Full"
                   property delay : clock.tick leads to plc.count.ECC.enters.Adding after 35ms within 35ms
                 }
                 property cycle : plc.count.FULL leads to plc.count.FULL after 300ms within 300ms

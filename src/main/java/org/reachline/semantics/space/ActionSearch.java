@@ -3,7 +3,6 @@ package org.reachline.semantics.space;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

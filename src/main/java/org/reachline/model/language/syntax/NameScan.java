@@ -1,5 +1,6 @@
 package org.reachline.model.language.syntax;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class NameScan {
             } else if (token.is("]") && !outer.isEmpty()) {
                 scan(words);
                 words = outer.removeLast();
+            } else if (token.kind() == SourceToken.Kind.STRING) {
+                // A path in quotes may end in a variable with one of its values, as in "plc.N=-1".
+                paths.add(Splitter.on('.').splitToList(token.text().replaceFirst("[=\\[].*", "")));
             } else {
                 words.add(token.text());
             }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.syntax;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -144,7 +145,14 @@ public final class PropertyParser {
     /** The places and transitions of a PNML net may have any name. */
     private Template<Reference> quoted() {
         Name name = tokens.string();
-        return scope -> new Reference(List.of(name.in(scope)));
+        List<Name> parts = Splitter.on('.')
+                .splitToStream(name.text())
+                .map(part -> new Name(part, name.location()))
+                .toList();
+        return scope -> {
+            Reference inBlock = scope.member(new Reference(parts));
+            return inBlock.parts().size() < parts.size() ? inBlock : new Reference(List.of(name.in(scope)));
+        };
     }
 
     private Optional<Template<Operand>> bound(String word) {

@@ -107,6 +107,16 @@ final class BlockBuilder {
                 }
             }
         }
+        for (XmlNode parameter : instance.all("Parameter")) {
+            // A part of a value that is not tracked changes nothing. Any other part, or a value within the block,
+            // would.
+            String whole = parameter.key().replaceFirst("[.\\[].*", "");
+            Variable variable = block.variables.get(whole);
+            if (!whole.equals(parameter.key())
+                    && (variable == null || variable.type().isTracked())) {
+                throw parameter.unsupported("the parameter " + parameter.name() + ", which sets no whole input");
+            }
+        }
         // 4diac gives F_MOVE its type in this way.
         instance.all("Attribute").stream()
                 .filter(attribute -> attribute.get("Name").equals("DataType"))

@@ -42,7 +42,11 @@ final class BuiltInTypes {
         Matcher numbered = NUMBERED.matcher(type);
         String function = numbered.matches()
                 ? numbered.group(1)
-                : type.matches("(\\w+)2\\1") ? "MOVE" : type.startsWith("F_") ? type.substring(2) : "";
+                : type.matches("(\\w+)2\\1")
+                        ? "MOVE"
+                        : type.startsWith("F_")
+                                ? type.substring(2).replaceFirst("^(ADD|AND|OR|XOR|MUX)_\\d$|^(MUL|DIV)TIME$", "$1$2")
+                                : "";
         return Optional.of(function).filter(StOperators::isFunction);
     }
 

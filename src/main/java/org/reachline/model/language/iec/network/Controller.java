@@ -58,8 +58,11 @@ public record Controller(String name, List<Block> blocks, ControllerInterface bo
         if (least > greatest) {
             throw top.error("the range '" + line + "' is empty");
         }
+        // The pins of a subapplication hold nothing.
         List<Variable> all = blocks.stream()
-                .flatMap(block -> block.variables.values().stream())
+                .filter(block -> block.kind != Block.Kind.SUBAPPLICATION || block.parent == null)
+                .flatMap(block ->
+                        (block.kind == Block.Kind.SUBAPPLICATION ? block.inputs : block.variables).values().stream())
                 .toList();
         Variable variable = all.stream()
                 .filter(candidate -> candidate.name().equalsIgnoreCase(parts.group(1)))

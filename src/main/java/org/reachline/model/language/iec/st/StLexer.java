@@ -22,7 +22,7 @@ public final class StLexer {
                             "|",
                             "L?T(?:IME)?#[-+]?(?:\\w|\\.(?=\\d))++",
                             "L?(?:D|DT|DATE|TOD|TIME_OF_DAY|DATE_AND_TIME)#[-\\d:.]++",
-                            NAME + "(?:::" + NAME + ")*+(?:#[-+]?(?:" + STRING + "|" + NUMBER + "|" + NAME + "))?",
+                            NAME + "(?:::" + NAME + ")*+(?:#\\s*+[-+]?(?:" + STRING + "|" + NUMBER + "|" + NAME + "))?",
                             NUMBER,
                             STRING,
                             ":=|=>|<>|<=|>=|\\*\\*|\\.\\.|.")

@@ -11,6 +11,8 @@ import org.reachline.model.language.diagnostic.ModelException;
 
 /** Reads the literals of Structured Text, which are in upper case. */
 final class StLiterals {
+    static final StValue FINER_TIME = new StValue.Untracked("a time that is no whole number of milliseconds");
+
     private static final Map<String, String> MILLIS = Map.of(
             "D", "86400000", "H", "3600000", "M", "60000", "S", "1000", "MS", "1", "US", "0.001", "NS", "0.000001");
     private static final Pattern TIME_PART = Pattern.compile("(\\d+(?:\\.\\d+)?)(MS|US|NS|D|H|M|S)");
@@ -38,7 +40,7 @@ final class StLiterals {
         }
         Limit.NAME_LENGTH.check(token.length(), location);
         int hash = Character.isDigit(token.charAt(0)) ? -1 : token.indexOf('#');
-        String text = token.substring(hash + 1).replace("_", "");
+        String text = token.substring(hash + 1).replace("_", "").strip();
         if (text.equals("TRUE") || text.equals("FALSE")) {
             return StTerm.constant(DataType.BOOL, StValue.of(text.equals("TRUE")), location);
         }
@@ -81,7 +83,7 @@ final class StLiterals {
                 .map(part -> new BigDecimal(part.group(1)).multiply(new BigDecimal(MILLIS.get(part.group(2)))))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
         return millis.stripTrailingZeros().scale() > 0
-                ? new StValue.Untracked("a time that is no whole number of milliseconds")
+                ? FINER_TIME
                 : new StValue.Known(millis.longValueExact() * (text.startsWith("-") ? -1 : 1));
     }
 }

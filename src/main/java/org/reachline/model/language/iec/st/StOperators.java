@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
 
@@ -33,8 +35,11 @@ public final class StOperators {
             Set.of("SQRT", "SIN", "COS", "TAN", "ASIN", "ACOS", "ATAN", "ATAN2", "EXP", "EXPT", "LN", "LOG", "TRUNC");
     private static final Set<String> OF_STRINGS =
             Set.of("CONCAT", "LEFT", "RIGHT", "MID", "LEN", "FIND", "INSERT", "DELETE", "REPLACE");
-    private static final Map<String, Integer> ARGUMENTS =
-            Map.of("NOT", 1, "MOVE", 1, "ABS", 1, "SEL", 3, "LIMIT", 3, "SHL", 2, "SHR", 2);
+    private static final Map<String, Integer> ARGUMENTS = Map.of(
+            "NOT", 1, "MOVE", 1, "ABS", 1, "SEL", 3, "LIMIT", 3, "SHL", 2, "SHR", 2, "ROL", 2, "ROR", 2, "MUX", 3);
+
+    /** 4diac's functions that give a time as a number. */
+    private static final Pattern IN_UNIT = Pattern.compile("TIME_IN_(S|MS|US|NS)_TO_(U?LINT|LREAL)");
 
     private StOperators() {}
 
@@ -44,6 +49,7 @@ public final class StOperators {
                 || ARGUMENTS.containsKey(name)
                 || OF_REALS.contains(name)
                 || OF_STRINGS.contains(name)
+                || IN_UNIT.matcher(name).matches()
                 || name.matches("([A-Z]+_)?TO_(BOOL|L?TIME|U?[SDL]?INT|BYTE|[DL]?WORD|L?REAL|W?STRING)");
     }
 
@@ -93,6 +99,9 @@ public final class StOperators {
                         throw new RuntimeFault(RuntimeFault.Kind.DIVISION_BY_ZERO, "division by zero", location);
                     }
                     if (first instanceof StValue.Known(long one) && second instanceof StValue.Known(long other)) {
+                        if (operator.equals("/") && type.equals(DataType.TIME) && one % other != 0) {
+                            return StLiterals.FINER_TIME;
+                        }
                         return type.fit(operation.applyAsLong(one, other));
                     }
                     return second.equals(absorbing) || first instanceof StValue.Known ? second : first;
@@ -155,7 +164,7 @@ public final class StOperators {
         }
         String operator = OPERATORS.get(name);
         int wanted = operator == null ? ARGUMENTS.getOrDefault(name, 1) : 2;
-        boolean takesMore = operator != null && !COMPARISONS.contains(operator);
+        boolean takesMore = name.equals("MUX") || (operator != null && !COMPARISONS.contains(operator));
         if (arguments.size() < wanted || (arguments.size() > wanted && !takesMore)) {
             throw new ModelException(location, "not supported: %s with %s arguments".formatted(name, arguments.size()));
         }
@@ -164,7 +173,8 @@ public final class StOperators {
                     .reduce((left, right) -> binary(operator, left, right, location))
                     .orElseThrow();
         }
-        StTerm first = arguments.getFirst();
+        Matcher inUnit = IN_UNIT.matcher(name);
+        StTerm first = inUnit.matches() ? inUnit(arguments.getFirst(), inUnit.group(1)) : arguments.getFirst();
         return switch (name) {
             case "NOT" -> not(first, location);
             case "MOVE" -> first;
@@ -182,8 +192,46 @@ public final class StOperators {
                                 converted(arguments.get(1), DataType.ANY_INT),
                                 location),
                         first.type());
+            case "ROL", "ROR" -> rotated(first, arguments.get(1), name.equals("ROL"));
+            case "MUX" -> multiplexed(first, arguments.subList(1, arguments.size()));
             default -> converted(first, DataType.named(name.substring(name.lastIndexOf('_') + 1)));
         };
+    }
+
+    private static StTerm inUnit(StTerm time, String unit) {
+        long factor = unit.equals("NS") ? 1_000_000 : unit.equals("MS") ? 1 : 1_000;
+        StTerm scale = StTerm.constant(DataType.ANY_INT, new StValue.Known(factor), time.location());
+        return binary(unit.equals("S") ? "/" : "*", converted(time, DataType.ANY_INT), scale, time.location());
+    }
+
+    private static StTerm rotated(StTerm word, StTerm distance, boolean toLeft) {
+        DataType type = word.type();
+        return new StTerm(
+                type,
+                store -> {
+                    StValue value = word.look(store);
+                    if (!(value instanceof StValue.Known(long bits))) {
+                        return value;
+                    }
+                    long count = store.number(distance.code().apply(store), "a rotation", distance.location());
+                    int left = Math.floorMod(toLeft ? count : -count, type.bits());
+                    return type.fit(bits << left | bits >>> (type.bits() - left));
+                },
+                word.location());
+    }
+
+    private static StTerm multiplexed(StTerm selector, List<StTerm> inputs) {
+        return new StTerm(
+                inputs.stream().map(StTerm::type).reduce(StOperators::wider).orElseThrow(),
+                store -> {
+                    long index = store.number(selector.code().apply(store), "MUX", selector.location());
+                    if (index < 0 || index >= inputs.size()) {
+                        throw new RuntimeFault(
+                                RuntimeFault.Kind.BAD_INDEX, "MUX has no input " + index, selector.location());
+                    }
+                    return inputs.get((int) index).code().apply(store);
+                },
+                selector.location());
     }
 
     private static StTerm select(StTerm choice, StTerm ifFalse, StTerm ifTrue) {

@@ -39,6 +39,8 @@ class StStatementsTest implements StNames {
             w.3 := TRUE; w.%X0 := w.3; n := TO_INT(w);                                   | 9
             d := T#1m_2.5s + TIME#5ms * 2; n := TO_INT(d / 10);                          | 6251
             b := TRUE OR FALSE AND FALSE; n := SEL(b XOR 1 > 2, 5, 6);                   | 6
+            w := ROL(WORD#16#8001, 2); n := TO_INT(ROR(w, 1)) + MUX(1, 10, 20, 30);      | 23
+            n := TIME_IN_S_TO_LINT(T#2.5s) + TIME_IN_US_TO_LINT(T#1ms);                  | 1002
             n := LIMIT(1, 9, 5) + MAX(1, 2, 3) + ABS(-4);                                | 12
             IF n > 0 THEN n := 1; ELSIF n = 0 THEN n := 2; ELSE n := 3; END_IF           | 2
             i := 4; CASE i OF 1, 2: n := 1; 3..5: n := 2; n := n + 1; ELSE n := 9; END_CASE; | 3
@@ -74,6 +76,7 @@ class StStatementsTest implements StNames {
     @CsvSource(delimiter = '|', textBlock = """
             b := r > 1; IF b THEN END_IF | a branch depends on a value of type REAL
             n := 1 / REAL_TO_INT(r);     | a division depends on a value of type REAL
+            IF T#1s / 3 > d THEN END_IF  | no whole number of milliseconds
             n := mine(1);                | a call of MINE
             timer(IN := b);              | a call of TIMER
             n := other;                  | the name OTHER is not declared

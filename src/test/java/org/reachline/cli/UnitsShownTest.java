@@ -82,4 +82,11 @@ final class UnitsShownTest {
         CommandRun refused = run("check", model, "--set", "STROKE=1055ms").expect(2);
         assertThat(refused.toString()).contains("1055ms is no whole number of the model's unit, 10ms");
     }
+
+    @Test
+    void setRefusesATimeForAConstantThatIsANumber() throws IOException {
+        Files.writeString(model, Files.readString(model) + " constant PRESSES = 1");
+        assertThat(run("check", model, "--set", "PRESSES=2s").expect(2).toString())
+                .contains("--set gives PRESSES the time 2s, but that constant is a number");
+    }
 }

@@ -2,6 +2,7 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.reachline.model.language.diagnostic.ModelException;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -73,6 +74,15 @@ public final class ConstantValues {
 
     public static Map<String, Integer> inUnitsOf(Sources model, Map<String, String> values) {
         ClockUnit unit = values.values().stream().anyMatch(ClockUnit::isTime) ? ModelReader.unit(model) : null;
+        if (unit != null) {
+            for (String name : ModelReader.bareNumbers(model)) {
+                String value = values.get(name);
+                if (value != null && ClockUnit.isTime(value)) {
+                    throw new ModelException(
+                            model.main(), "--set gives %s the time %s, but that constant is a number".formatted(name, value));
+                }
+            }
+        }
         return Map.copyOf(Maps.transformValues(values, value -> ValueList.units(value, unit, () -> model)));
     }
 

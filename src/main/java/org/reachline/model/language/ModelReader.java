@@ -183,6 +183,13 @@ public final class ModelReader {
                         .constantNames();
     }
 
+    /** Returns the names of the constants that a model in the language defines as numbers, and not as times. */
+    public static Set<String> bareNumbers(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        return ModelBuilder.bareNumbersAmong(
+                new ExpandedText(statements(files, files.main()), Map.of()).constantDeclarations());
+    }
+
     /** Returns the unit that a model's files declare, if any. */
     public static @Nullable ClockUnit unit(Sources sources) {
         FileIndex files = new FileIndex(sources);

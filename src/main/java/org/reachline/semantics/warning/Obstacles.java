@@ -172,9 +172,11 @@ record Obstacles(
                     case Transition.Test test -> condition(test);
                     case TokenCondition.Junction junction -> {
                         List<String> parts = unmet(junction.operands());
-                        yield parts.size() == 1
-                                ? parts.getFirst()
-                                : "(" + Phrases.list(parts, junction.needsAll() ? "and" : "or") + ")";
+                        yield switch (parts.size()) {
+                            case 0 -> "one of an empty range of conditions";
+                            case 1 -> parts.getFirst();
+                            default -> "(" + Phrases.list(parts, junction.needsAll() ? "and" : "or") + ")";
+                        };
                     }
                 })
                 .toList();

@@ -123,6 +123,16 @@ class WarningsTest {
     }
 
     @Test
+    void waitingNamesAGuardWhoseRangeIsEmpty() {
+        Model model = Models.parse("""
+                module M { place a = 1, b[1..0] transition t : a -> when any k in 1..0 : b[k] }
+                configuration C { instance m : M }
+                """);
+        assertThat(Standstill.at(model, State.declared(model, 0)).getFirst().reasons())
+                .containsExactly("m.t waits for one of an empty range of conditions");
+    }
+
+    @Test
     void waitingNamesMissingTokensAndConditions() {
         Model model = Models.parse("""
                 module M { input condition c place a = 1, b transition t : a + 2 * b -> when c and not a }

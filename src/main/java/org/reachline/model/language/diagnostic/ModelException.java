@@ -13,6 +13,11 @@ public final class ModelException extends RuntimeException {
                 + (location.indices() == null ? "" : " (for " + location.indices() + ")")));
     }
 
+    /** Adds words to the end of another's message. */
+    public ModelException(ModelException fault, String context) {
+        super(fault.getMessage() + context);
+    }
+
     /** For a fault of a whole file. */
     public ModelException(String file, String cause) {
         this(new Location(file, 0, 0), cause);

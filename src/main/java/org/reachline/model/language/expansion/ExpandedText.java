@@ -87,14 +87,21 @@ public final class ExpandedText {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** Returns the constants, and the values of the enumerations as further ones. */
+    public List<Declaration.Constant> constantDeclarations() {
+        List<Declaration.Constant> declared = new ArrayList<>();
+        constants.all().forEach(one -> declared.add(new Declaration.Constant(one.constant(), one.value())));
+        declared.addAll(types.asConstants());
+        return declared;
+    }
+
     /** Returns all that the model declares. Call it once. */
     public List<Declaration> declarations() {
         List<Declaration> declarations = new ArrayList<>();
         if (unit != null) {
             declarations.add(new Declaration.Unit(unit.unit()));
         }
-        constants.all().forEach(one -> declarations.add(new Declaration.Constant(one.constant(), one.value())));
-        declarations.addAll(types.asConstants());
+        declarations.addAll(constantDeclarations());
         top.checkConditions();
         List<Placed> lines = new ArrayList<>();
         unroll(statements, top.scope(), lines);

@@ -2,6 +2,7 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
+import org.reachline.model.language.syntax.Numeral;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -255,5 +256,17 @@ public final class ModelBuilder {
             hierarchy.admit(configuration, budget);
             check.accept(configuration);
         });
+    }
+
+    /** Returns the names of those of a model's constants that are numbers, and no times. */
+    public static Set<String> bareNumbersAmong(List<Declaration.Constant> declared) {
+        Constants constants = new Constants();
+        declared.forEach(constants::declare);
+        constants.resolve();
+        return declared.stream()
+                .map(Declaration.Constant::name)
+                .filter(name -> constants.dimension(name) == Numeral.Dimension.COUNT)
+                .map(Name::text)
+                .collect(Collectors.toSet());
     }
 }

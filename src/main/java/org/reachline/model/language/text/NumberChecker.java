@@ -43,9 +43,28 @@ final class NumberChecker {
         }
         MemberBlock block = use.block();
         budget.spend(block.ownElements(), user.location());
+        try {
+            checkOwnNumbers(use);
+        } catch (ModelException fault) {
+            throw user.equals(block.name)
+                    ? fault
+                    : new ModelException(fault, ", in instance " + user + " (" + user.location() + ")");
+        }
+        for (Member.Instance instance : block.instances.values()) {
+            check(
+                    new Use(
+                            modules.get(instance.module()),
+                            block.values(instance.arguments(), use.arguments(), use.constants()),
+                            use.constants()),
+                    instance.name());
+        }
+    }
+
+    private static void checkOwnNumbers(Use use) {
+        MemberBlock block = use.block();
         for (Member.Transition transition : block.transitions.values()) {
-            transition.takes().forEach(arc -> check(arc, use, user));
-            transition.puts().forEach(arc -> check(arc, use, user));
+            transition.takes().forEach(arc -> check(arc, use));
+            transition.puts().forEach(arc -> check(arc, use));
             transition.guard().tests().forEach(test -> checkRange(test.threshold(), use));
         }
         block.places.values().forEach(place -> checkRange(place.tokens(), use));
@@ -58,29 +77,17 @@ final class NumberChecker {
             checkRange(property.declared().least(), use);
             checkRange(property.declared().limit(), use);
         }
-        for (Member.Instance instance : block.instances.values()) {
-            check(
-                    new Use(
-                            modules.get(instance.module()),
-                            block.values(instance.arguments(), use.arguments(), use.constants()),
-                            use.constants()),
-                    instance.name());
-        }
     }
 
-    private static void check(Member.Arc arc, Use use, Name user) {
-        MemberBlock block = use.block();
+    private static void check(Member.Arc arc, Use use) {
         if (use.value(arc.weight()) == 0) {
-            throw error(arc.weight(), "a weight must be at least 1, not 0", block, user);
+            throw new ModelException(arc.weight().location(), "a weight must be at least 1, not 0");
         }
         int earliest = use.value(arc.earliest());
         int latest = arc.latest() == null ? Arithmetic.UNKNOWN : use.value(arc.latest());
         if (latest != Arithmetic.UNKNOWN && earliest > latest) {
-            throw error(
-                    arc.earliest(),
-                    "the interval [" + earliest + ", " + latest + "] ends before it starts",
-                    block,
-                    user);
+            throw new ModelException(
+                    arc.earliest().location(), "the interval [" + earliest + ", " + latest + "] ends before it starts");
         }
     }
 
@@ -88,10 +95,5 @@ final class NumberChecker {
         if (number != null) {
             var _ = use.value(number);
         }
-    }
-
-    private static ModelException error(Operand number, String cause, MemberBlock block, Name user) {
-        String context = user.equals(block.name) ? "" : ", in instance " + user + " (" + user.location() + ")";
-        return new ModelException(number.location(), cause + context);
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.model.language.expansion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -87,5 +88,11 @@ final class StandardLibraryTest {
                         .getFirst()
                         .places())
                 .hasSize(1);
+    }
+
+    @Test
+    void aWrongArgumentIsNamedWithTheInstanceThatHasIt() {
+        assertThatThrownBy(() -> Models.parse("import standard  configuration C { instance door : InputFilter(3, 2) }"))
+                .hasMessageContainingAll("comes to -1", "in instance 'door'");
     }
 }

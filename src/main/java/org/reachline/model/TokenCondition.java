@@ -62,9 +62,15 @@ public sealed interface TokenCondition permits Transition.Test, TokenCondition.J
 
     /** Holds when all its operands do, or when any does. */
     record Junction(boolean needsAll, List<TokenCondition> operands) implements TokenCondition {
+        /** Walks call this for each move, so it makes neither a predicate nor an iterator. */
         @Override
         public boolean holds(int[] marking) {
-            return holdsIf(test -> test.holds(marking));
+            for (int index = 0; index < operands.size(); index++) {
+                if (operands.get(index).holds(marking) != needsAll) {
+                    return !needsAll;
+                }
+            }
+            return needsAll;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,6 +14,9 @@ import org.reachline.semantics.interpreter.Interpreter;
 final class GuidedWalks {
     /** New walks get so many times the work of those that shorten a failure, and as much as those that vary a record. */
     private static final int EXPLORING_PER_SHORTENING = 2;
+
+    /** While only bounds are left to meet, new walks get so many times the work of those that vary a record. */
+    private static final int EXPLORING_PER_CLIMBING_FOR_BOUNDS = 3;
 
     /** A path that has grown to so many moves costs too much to go on from. */
     private static final int LONGEST_START = 20_000;
@@ -30,6 +34,9 @@ final class GuidedWalks {
 
     /** The records that are still worth beating. */
     private final List<WaitRecord> records = new ArrayList<>();
+
+    /** While only bounds are left to meet, the habits of the walks that hold a record. Otherwise it is empty. */
+    private final List<WalkHabits> recordHabits = new ArrayList<>();
 
     private long exploringCost;
     private long climbingCost;
@@ -52,10 +59,11 @@ final class GuidedWalks {
     void run(long moves) {
         for (long left = moves; left > 0; ) {
             long cost;
+            int exploringPerClimbing = recordHabits.isEmpty() ? 1 : EXPLORING_PER_CLIMBING_FOR_BOUNDS;
             if (findings.failureCount() > 0 && shorteningCost * EXPLORING_PER_SHORTENING < exploringCost) {
                 cost = shorten(findings.failure(random.nextInt(findings.failureCount())));
                 shorteningCost += cost;
-            } else if (!records.isEmpty() && climbingCost < exploringCost) {
+            } else if (!records.isEmpty() && climbingCost * exploringPerClimbing < exploringCost) {
                 cost = climb(records.get(random.nextInt(records.size())));
                 climbingCost += cost;
             } else {
@@ -66,15 +74,22 @@ final class GuidedWalks {
         }
     }
 
-    /** Habits that have shown a failure in one configuration are likely to show it in the others. */
     private long explore() {
-        WalkHabits habits = findings.failureCount() > 0 && random.nextBoolean()
+        WalkHabits habits = habitsToExplore();
+        findings.beginWalk(habits);
+        return tour.walkOnce(habits);
+    }
+
+    /** Habits that have shown a failure or a longest wait in one configuration are likely to show it in the others. */
+    private WalkHabits habitsToExplore() {
+        if (!recordHabits.isEmpty() && random.nextInt(4) > 0) {
+            return recordHabits.get(random.nextInt(recordHabits.size())).varied(random);
+        }
+        return findings.failureCount() > 0 && random.nextBoolean()
                 ? findings.failure(random.nextInt(findings.failureCount()))
                         .habits()
                         .varied(random)
                 : WalkHabits.draw(habitCount, random);
-        findings.beginWalk(habits);
-        return tour.walkOnce(habits);
     }
 
     /** Goes on from a state on the way to a failure, but not as far as that was. */
@@ -133,7 +148,14 @@ final class GuidedWalks {
     /** Chooses the records to beat: those of waits that may yet fail, or whose proved bound no run has met. */
     void aim(Board board) {
         records.clear();
+        recordHabits.clear();
+        boolean onlyBoundsAreLeft = board.isDecided();
+        tour.focusOn(onlyBoundsAreLeft ? targets.whereWanted(board) : new BitSet());
         for (WaitTimer timer : waits.timers()) {
+            WaitRecord.Run longest = timer.longest.run();
+            if (onlyBoundsAreLeft && longest != null) {
+                recordHabits.add(longest.habits());
+            }
             if (timer.longest.exists() && WalkTargets.isWanted(board, targets.property(timer.question))) {
                 records.add(timer.longest);
                 if (timer.asksForTheShortest()) {

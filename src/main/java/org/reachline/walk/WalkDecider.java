@@ -30,6 +30,11 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
     private static final long MOVES_OF_A_SERIES = 1_000_000;
     private static final int MOST_SERIES = 32;
 
+    /** All verdicts wait for a slice that only turns bounds into values. So that has less work, in shorter series. */
+    private static final long MOST_MOVES_FOR_BOUNDS = 2_000_000;
+
+    private static final long MOVES_OF_A_SERIES_FOR_BOUNDS = 250_000;
+
     /** Rounds double from the first length on, so that an easy failure is posted at once. */
     private static final long FIRST_ROUND = 8_192;
 
@@ -50,12 +55,17 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
                 .mapToLong(configuration -> 1 + configuration.transitions().size())
                 .sum();
         long moves = Math.min(mostMoves, movesPerTransition * transitions);
+        long movesOfASeries = MOVES_OF_A_SERIES;
+        if (board.isDecided()) {
+            moves = Math.min(moves, MOST_MOVES_FOR_BOUNDS);
+            movesOfASeries = MOVES_OF_A_SERIES_FOR_BOUNDS;
+        }
         WalkNets nets = new WalkNets(model);
         WalkTargets targets = new WalkTargets(board);
         Interpreter interpreter = new Interpreter(model);
         SplittableRandom random = new SplittableRandom(seed);
         List<GuidedWalks> series = Stream.generate(() -> new GuidedWalks(nets, targets, interpreter, random.split()))
-                .limit(Math.clamp(moves / MOVES_OF_A_SERIES, 1, MOST_SERIES))
+                .limit(Math.clamp(moves / movesOfASeries, 1, MOST_SERIES))
                 .toList();
         long left = moves / series.size();
         for (long length = FIRST_ROUND; left > 0 && hasWork(board); length = Math.min(2 * length, LONGEST_ROUND)) {

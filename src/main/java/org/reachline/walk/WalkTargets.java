@@ -1,5 +1,7 @@
 package org.reachline.walk;
 
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -82,6 +84,17 @@ final class WalkTargets {
                                         && board.largestSeen(property).orElse(0) < proof.atMost())
                                 || (proof.atLeast() != null
                                         && board.smallestSeen(property).orElse(Long.MAX_VALUE) > proof.atLeast())));
+    }
+
+    /** Returns the configurations in which a property is judged that {@link #isWanted}. */
+    BitSet whereWanted(Board board) {
+        BitSet configurations = new BitSet();
+        IntStream.range(0, questions.properties().size())
+                .filter(property -> isWanted(board, property))
+                .flatMap(property -> IntStream.range(0, model.configurations().size())
+                        .filter(questions.claim(property).scope()::judges))
+                .forEach(configurations::set);
+        return configurations;
     }
 
     int size() {

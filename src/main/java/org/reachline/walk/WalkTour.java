@@ -1,5 +1,8 @@
 package org.reachline.walk;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Switch;
@@ -30,6 +33,9 @@ public final class WalkTour {
 
     private final int[] @Nullable [] unseenSwitches;
 
+    /** The configurations in which walks start, once a path into each is known. If it is empty, they start in all. */
+    private BitSet focus = new BitSet();
+
     public WalkTour(WalkNets nets, long seed, WalkListener listener) {
         this.nets = nets;
         this.listener = listener;
@@ -50,13 +56,18 @@ public final class WalkTour {
         }
     }
 
+    void focusOn(BitSet configurations) {
+        focus = configurations;
+    }
+
     /** Makes a walk from the configuration that has had the least, and returns its {@link Walker#walk cost}. */
     long walkOnce(WalkHabits habits) {
-        int least = nets.model().initial();
-        WalkPath start = new WalkPath();
+        boolean focused = !focus.isEmpty() && focus.stream().allMatch(configuration -> entries[configuration] != null);
+        int least = focused ? focus.nextSetBit(0) : nets.model().initial();
+        WalkPath start = requireNonNull(entries[least]);
         for (int configuration = 0; configuration < entries.length; configuration++) {
             WalkPath entry = entries[configuration];
-            if (entry != null && effort[configuration] < effort[least]) {
+            if (entry != null && effort[configuration] < effort[least] && (!focused || focus.get(configuration))) {
                 least = configuration;
                 start = entry;
             }

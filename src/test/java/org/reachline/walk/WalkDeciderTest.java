@@ -2,6 +2,8 @@ package org.reachline.walk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.model.Claim;
+import java.util.stream.LongStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -240,6 +242,38 @@ class WalkDeciderTest {
                                                 .map(ruling -> ruling.getClass().getSimpleName())
                                                 .orElse("open")))
                 .containsExactlyInAnyOrder("may Passed", "never Failed", "cannot open");
+    }
+
+    @Test
+    void onceAllIsProvedTheLongerSliceMeetsTheBoundOfEveryMode() {
+        Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources("""
+                constant SLOW = 0
+                mode Speed = Gear[k in 1..12](SLOW = 100 * k)
+                module M { place at[0] = 1, at[1..6]
+                  transition on_[k in 1..6] : at[k - 1][10, 10 + SLOW] -> at[k]
+                  transition again : at[6][1, 1] -> at[0]
+                  property through : at[0] leads to at[6] within 9000 }
+                configuration C[Speed] { instance m : M }
+                for k in 1..11 { switch up[k] : Gear[k] -> Gear[k + 1] when m.at[6] }
+                """))));
+        List<Integer> waits = IntStream.range(0, board.questions().properties().size())
+                .filter(index -> board.questions().claim(index) instanceof Claim.LeadsTo)
+                .boxed()
+                .toList();
+        IntStream.range(0, 12).forEach(board::sawEntered);
+        for (int gear = 1; gear <= 12; gear++) {
+            board.pass(new Question.PropertyHolds(waits.get(gear - 1)), new Ruling.Passed("", 60 + 600L * gear, null));
+        }
+        board.open().stream()
+                .filter(board.questions()::isRequired)
+                .forEach(question -> board.pass(question, new Ruling.Passed("")));
+
+        WalkDecider.LONGER.decide(board, Resources.of(1, 1 << 20));
+
+        assertThat(waits.stream().map(wait -> board.largestSeen(wait).orElse(0)))
+                .containsExactlyElementsOf(LongStream.rangeClosed(1, 12)
+                        .mapToObj(gear -> 60 + 600 * gear)
+                        .toList());
     }
 
     @Test

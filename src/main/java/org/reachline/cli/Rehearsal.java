@@ -88,11 +88,19 @@ public final class Rehearsal {
                 Files.writeString(folder.resolve(name + "-large.pnml"), SampleModels.net(90)),
                 Files.writeString(folder.resolve(name + "-large.tnces"), SampleModels.line(1500)));
         for (String option : List.of("--json", "--method=auto", "--no-reuse")) {
-            int exitCode = run(Stream.of(List.of("check", option), List.of(venue), models)
-                    .flatMap(List::stream)
-                    .toArray());
-            checkState(exitCode == ExitCode.FOUND, "check %s ended with exit code %s", option, exitCode);
+            check(List.of(option), venue, models);
         }
+        Path fine = Files.writeString(folder.resolve(name + "-fine.tnces"), SampleModels.lineInMilliseconds());
+        for (String option : List.of("--fail-fast", "--method=auto", "--json")) {
+            check(List.of("--verdicts-only", option), venue, List.of(fine));
+        }
+    }
+
+    private static void check(List<String> options, String[] venue, List<Path> models) {
+        int exitCode = run(Stream.of(List.of("check"), options, List.of(venue), models)
+                .flatMap(List::stream)
+                .toArray());
+        checkState(exitCode == ExitCode.FOUND, "check %s ended with exit code %s", options, exitCode);
     }
 
     private static int run(Object... arguments) {

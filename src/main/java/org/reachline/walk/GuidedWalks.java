@@ -1,7 +1,7 @@
 package org.reachline.walk;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.reachline.decide.Board;

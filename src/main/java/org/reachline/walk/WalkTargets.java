@@ -1,11 +1,11 @@
 package org.reachline.walk;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.decide.ModelQuestions;

@@ -2,11 +2,10 @@ package org.reachline.walk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.model.Claim;
-import java.util.stream.LongStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +14,7 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
 import org.reachline.decide.Ruling;
+import org.reachline.model.Claim;
 import org.reachline.model.language.ModelReader;
 import org.reachline.testing.Models;
 

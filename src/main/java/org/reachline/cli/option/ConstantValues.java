@@ -2,7 +2,6 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.reachline.model.language.diagnostic.ModelException;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -16,6 +15,7 @@ import org.reachline.check.report.Wording;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 import picocli.CommandLine.Option;
 
 /** The option that overrides a model's constants. Each method throws {@link IllegalArgumentException} if it is malformed. */
@@ -79,7 +79,8 @@ public final class ConstantValues {
                 String value = values.get(name);
                 if (value != null && ClockUnit.isTime(value)) {
                     throw new ModelException(
-                            model.main(), "--set gives %s the time %s, but that constant is a number".formatted(name, value));
+                            model.main(),
+                            "--set gives %s the time %s, but that constant is a number".formatted(name, value));
                 }
             }
         }

@@ -2,7 +2,6 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
-import org.reachline.model.language.syntax.Numeral;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
@@ -33,6 +32,7 @@ import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Reference;
 
 /** Gathers the declarations of all files, then checks and flattens them. Use once. */

@@ -76,6 +76,7 @@ Beside zones, composition now shows no states, and gets its usual small share.
 - Asking for "one more wait above 0" takes one unit off a running timer in each round. `EndlessSwitching` asks for a stay whose length doubles. A job of 6,000,000 units fell from 44 s to 5 s, of which 4 are the start.
   Under `fair`, `Cycles` still goes by its counters.
 - Bisecting a time asked each marking for the states that last so long, again and again. That was 29% of the medium factory line, and now has a memo.
+- A step back compared each zone of the source with each of the target. It now searches the target's tree: a scan of 100 beside two long strokes fell from 46 s to 14 s.
 - The budget of a proof on modules was four times the count of states, which is always the maximum in milliseconds. It now takes a zone for 200 states. It still wastes a fifth of a line of modes.
 
 ## Figures

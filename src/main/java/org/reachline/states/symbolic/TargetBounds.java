@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.reachline.states.clocks.WaitEffect;
 import org.reachline.states.zones.Zone;
 import org.reachline.states.zones.ZoneSet;
+import org.reachline.states.zones.ZoneUnion;
 
 /**
  * Finds the moments at which a move leads into a set of its target. Every successor of those moments fits the set's layout, so one clock
@@ -15,7 +16,8 @@ final class TargetBounds {
 
     private final Consumer<Zone> receiver;
     private final Zone narrowed = new Zone();
-    private long[][] zones = {};
+    private final Zone successors = new Zone();
+    private final ZoneUnion zones = new ZoneUnion();
     private long[] stops = {};
     private int targetRows;
 
@@ -35,7 +37,7 @@ final class TargetBounds {
     }
 
     void aim(ZoneSet targets, ClockLayout layout, ZoneAction action) {
-        zones = targets.zones();
+        zones.load(targets);
         stops = layout.levelStops;
         targetRows = targets.rows;
         boundedRows = targets.timed == WaitEffect.ADDS ? targetRows - 1 : targetRows;
@@ -73,23 +75,22 @@ final class TargetBounds {
                 }
             }
         }
-        work += zones.length;
-        for (long[] target : zones) {
-            if (mayMeet(moments, target) && restrict(narrowed.load(moments), target)) {
+        successors.project(moments, rows, targetRows);
+        for (int level = 1; level < stops.length; level++) {
+            if (offsets[level] != 0) {
+                successors.shift(level, offsets[level]);
+            }
+        }
+        if (boundedRows < targetRows) {
+            successors.lower(boundedRows);
+        }
+        long before = zones.comparisons();
+        zones.forEachNear(successors, target -> {
+            if (restrict(narrowed.load(moments), target)) {
                 receiver.accept(narrowed);
             }
-        }
-    }
-
-    private boolean mayMeet(Zone moments, long[] target) {
-        for (int i = 0; i < boundedRows; i++) {
-            for (int j = 0; j < targetRows; j++) {
-                if (target[i * targetRows + j] - offsets[i] + offsets[j] + moments.at(rows[j], rows[i]) < 0) {
-                    return false;
-                }
-            }
-        }
-        return true;
+        });
+        work += zones.comparisons() - before;
     }
 
     private boolean restrict(Zone moments, long[] target) {

@@ -142,6 +142,21 @@ public final class Zone {
         cells[row * size + row] = 0;
     }
 
+    /** Adds a value to a row in every point. */
+    public void shift(int row, long value) {
+        for (int other = 0; other < size; other++) {
+            cells[row * size + other] += value;
+            cells[other * size + row] -= value;
+        }
+    }
+
+    /** Adds the points at which a row is lower, by up to {@link #FOREVER}. */
+    public void lower(int row) {
+        for (int other = 0; other < size; other++) {
+            cells[other * size + row] += other == row ? 0 : FOREVER;
+        }
+    }
+
     /** Lets any time pass, up to {@link #FOREVER}. */
     public void delay() {
         for (int row = 1; row < size; row++) {

@@ -264,6 +264,14 @@ public final class ZoneUnion {
         return false;
     }
 
+    /** Gives its stored zones that may have a point of another. The receiver does not use this union. */
+    public void forEachNear(Zone zone, Consumer<long[]> receiver) {
+        listNear(zone.cells, 0);
+        for (int index = 0; index < near.count; index++) {
+            receiver.accept(near.zones[index]);
+        }
+    }
+
     /** Gives zones that make up the points which it has of a stored zone. The receiver may change each, and does not use this union. */
     public void forEachInside(long[] stored, Consumer<Zone> receiver) {
         plantIfMany();

@@ -1,6 +1,11 @@
 package org.reachline.proof;
 
+import com.google.common.base.Suppliers;
 import java.util.BitSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.reachline.proof.line.LineSwitch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +51,9 @@ final class ModeCluster {
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
+    /** The urgent switches that may be taken again and again in one instant. */
+    private final Supplier<Set<LineSwitch>> loopingSwitches = Suppliers.memoize(this::findLoopingSwitches);
+
     /** All that an interface rests on. */
     private record Source(Boundary boundary, Lemmas lemmas) {}
 
@@ -85,13 +93,26 @@ final class ModeCluster {
         return union;
     }
 
+    private Set<LineSwitch> findLoopingSwitches() {
+        return modes.stream()
+                .flatMap(mode -> line.switchesFrom(mode).stream())
+                .filter(change ->
+                        change.declared().urgent() && ZenoProof.mayFollowAtOnce(line, change, line.switches()))
+                .collect(Collectors.toSet());
+    }
+
     boolean isWholeLine(Rung rung) {
         return rung.stations().equals(rungs.stations);
     }
 
-    /** Whether a kind of query is worth trying on a rung, after what others have cost. */
+    /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
-        return excesses.stream().noneMatch(known -> known.kind == kind && rung.isHarderThan(known.rung));
+        boolean isSliceOfHulls = rung.mostZones() == 1 && rung.mostWork() <= Effort.ALL.sliceWork;
+        return !isTooLarge(kind, rung) && (!isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES)));
+    }
+
+    private boolean isTooLarge(Class<?> kind, Rung rung) {
+        return excesses.stream().anyMatch(known -> known.kind == kind && rung.isHarderThan(known.rung));
     }
 
     /** Returns nothing if the search passes the rung's budget. */
@@ -128,6 +149,7 @@ final class ModeCluster {
         if (isWholeLine(rung) || rung.mostWork() > Effort.SLICES.sliceWork) {
             builder.allowLargeCounters();
         }
+        builder.urgentLoopsCanHave(loopingSwitches.get()::contains);
         if (rung.isPrecise()) {
             builder.keepModesApart();
         }

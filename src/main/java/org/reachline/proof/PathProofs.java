@@ -55,7 +55,7 @@ final class PathProofs {
         List<PathGoal> builtIn =
                 goals.keySet().stream().filter(goal -> !formulas.contains(goal)).toList();
         if (effort == Effort.SLICES) {
-            formulas.forEach(goal -> attemptOnOwnRungs(goal, 1));
+            formulas.forEach(goal -> attemptOnOwnRungs(goal, 2));
             // The line's search answers these too, if it is needed at all.
             if (formulas.stream().noneMatch(this::isWanted)) {
                 attemptOnEachStation(builtIn);

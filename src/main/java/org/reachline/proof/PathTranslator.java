@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Function;
+import org.reachline.model.Fairness;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
@@ -18,6 +19,8 @@ import org.reachline.proof.line.LineSwitch;
 
 /** Says a {@link PathGoal} in the terms of one cover, and adds to that the facts and signals which it needs. Use on one thread. */
 final class PathTranslator {
+    private static final StateFormula HAS_NO_PATH = StateFormula.not(StateFormula.existsGlobally(StateFormula.truth()));
+
     private final ModeCluster cluster;
     private final CoverBuilder builder;
     private final PathGoal goal;
@@ -62,6 +65,7 @@ final class PathTranslator {
 
     private PathFormula translateAnew(StateFormula formula) {
         return switch (formula) {
+            case StateFormula.AllUntil _ when formula.equals(HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath());
             case StateFormula.Marking marking -> factOf(marking.formulas());
             case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand));
             case StateFormula.And(List<StateFormula> operands) ->
@@ -97,6 +101,15 @@ final class PathTranslator {
                 .boxed()
                 .toList();
         return new PathFormula.FollowsFrom(new PathFormula.CanReach(PathFormula.TRUE, nowhere, others, exits));
+    }
+
+    private PathFormula hasFairPath() {
+        Fairness lines = goal.scope.fairness();
+        PathFormula.FairSignals shown = FairLines.signalsIn(builder, lines);
+        return shown.fair().size() == lines.fair().size()
+                        && shown.rare().size() == lines.rare().size()
+                ? new PathFormula.HasFairPath(shown)
+                : new PathFormula.Unknown();
     }
 
     private boolean wins(LineSwitch change) {

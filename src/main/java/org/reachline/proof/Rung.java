@@ -12,6 +12,10 @@ import java.util.BitSet;
  * @param mostWork the budget of one search
  */
 record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
+    Rung withZones(int most) {
+        return new Rung(words, exact, stations, most, mostWork);
+    }
+
     /** Whether it is one of the last, which give up no more than they must. */
     boolean isPrecise() {
         return mostZones > 1 && mostWork > Effort.SLICES.sliceWork;

@@ -72,12 +72,10 @@ final class Rungs {
             int most = alone || effort == Effort.ALL ? stations.cardinality() - 1 : (stations.cardinality() + 1) / 2;
             if (slice.cardinality() <= most || (alone && timed)) {
                 String words = own.cardinality() == 1 ? "its station" : "its stations";
-                rungs.add(new Rung(
-                        words + (alone ? " alone" : " and the neighbours"),
-                        exact,
-                        slice,
-                        MANY_ZONES,
-                        effort.sliceWork));
+                Rung rung = new Rung(
+                        words + (alone ? " alone" : " and the neighbours"), exact, slice, MANY_ZONES, effort.sliceWork);
+                rungs.add(rung);
+                rungs.add(rung.withZones(1));
             }
         }
         return rungs;

@@ -24,9 +24,28 @@ final class ZenoProof {
     static boolean areRuledOut(StationLine line, List<Integer> modes, List<LineSwitch> switches) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
-        MutableGraph<Integer> carrying = graphOf(modes, keeping);
-        return !mayStartAgainAndAgain(line, modes, switches, carrying)
-                && StrongParts.of(carrying).stream().allMatch(part -> areRuledOutWithin(line, part, keeping));
+        List<LineSwitch> recurring = keeping.stream()
+                .filter(change -> mayFollowAtOnce(line, change, keeping))
+                .toList();
+        return !mayStartAgainAndAgain(line, modes, switches, graphOf(modes, keeping))
+                && StrongParts.of(graphOf(modes, recurring)).stream()
+                        .allMatch(part -> areRuledOutWithin(line, part, recurring));
+    }
+
+    /** False if a switch waits for a station that each of some switches into its source starts afresh, and that needs time to get there. */
+    static boolean mayFollowAtOnce(StationLine line, LineSwitch change, List<LineSwitch> earlier) {
+        BitSet started = new BitSet();
+        change.guard().readStations().stream()
+                .mapToObj(line.stations()::get)
+                .filter(station -> earlier.stream()
+                        .noneMatch(other -> other.target() == change.source() && other.keeps(station)))
+                .forEach(station -> started.or(station.places()));
+        if (started.isEmpty()) {
+            return true;
+        }
+        UnitedNet net = new UnitedNet(line, List.of(change.source()));
+        return net.afterStartOf(started, net.undelayed())
+                .mayBe(true, change.guard().whole());
     }
 
     private static MutableGraph<Integer> graphOf(List<Integer> modes, List<LineSwitch> switches) {

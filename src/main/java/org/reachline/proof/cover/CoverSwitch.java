@@ -9,6 +9,7 @@ import org.reachline.model.Formula;
  * @param target a mode, or {@link #EXIT}
  * @param surelyOpen where every real state can take it
  * @param keptClocks those of the kept places whose clocks go on
+ * @param urgent whether it is urgent, and either an exit or not ruled out to be on a loop that takes no time
  * @param marks the query's own sets of switches that it belongs to
  */
 public record CoverSwitch(

@@ -129,9 +129,16 @@ final class MarkingClocks {
         return Ints.contains(eagerRows, row);
     }
 
-    /** Returns the least deadline or cap of a row that is not below some value. A bound that keeps growing is raised to it. */
-    int limitFrom(int row, int value) {
-        int limit = caps[row];
+    /**
+     * Returns the next value from some on at which something changes for a row. A bound that keeps growing is raised to it.
+     *
+     * @param absolute whether it bounds the clock itself, and not its lead over another
+     */
+    int limitFrom(int row, int value, boolean absolute) {
+        int limit = row <= places.length && value < stops[row] ? stops[row] - 1 : INFINITE;
+        if (!absolute) {
+            return limit;
+        }
         for (int[] box : boxes) {
             for (int at = 0; at < box.length; at += 3) {
                 if (box[at] == row && box[at + 1] >= value) {
@@ -139,6 +146,6 @@ final class MarkingClocks {
                 }
             }
         }
-        return Math.max(limit, value);
+        return Math.max(Math.min(limit, caps[row]), value);
     }
 }

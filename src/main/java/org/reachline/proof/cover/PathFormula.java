@@ -39,6 +39,9 @@ public sealed interface PathFormula {
     /** Each path that the fairness leaves comes to a goal. It rests on a proof that no steps repeat for ever in no time. */
     record MustReach(PathFormula goal, FairSignals fairness) implements PathFormula {}
 
+    /** Some path is left by all the lines of these signals. */
+    record HasFairPath(FairSignals fairness) implements PathFormula {}
+
     /** Each wait that begins in the state, or with a step from it, ends. It rests on the same proof. */
     record WaitsEnd(WaitSides sides, FairSignals fairness) implements PathFormula {}
 

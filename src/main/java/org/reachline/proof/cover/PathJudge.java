@@ -13,6 +13,7 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.FallsDue;
 import org.reachline.proof.cover.PathFormula.FollowsFrom;
 import org.reachline.proof.cover.PathFormula.HasEdge;
+import org.reachline.proof.cover.PathFormula.HasFairPath;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
 import org.reachline.proof.cover.PathFormula.Unknown;
@@ -65,6 +66,8 @@ final class PathJudge {
                 yield arena.where(marking -> game.winsAfter(signal, marking));
             }
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
+            case HasFairPath(FairSignals fairness) ->
+                FairPaths.existEverywhere(arena, fairness, switching) ? arena.reached : new BitSet();
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
     }
@@ -86,7 +89,7 @@ final class PathJudge {
                 goals.or(maybe(goal));
                 yield arena.reaching(goals, passable, this::isOnPaths);
             }
-            case Unknown _, FollowsFrom _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ ->
+            case Unknown _, HasFairPath _, FollowsFrom _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ ->
                 arena.reached;
         };
     }

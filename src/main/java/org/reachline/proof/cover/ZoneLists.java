@@ -126,9 +126,7 @@ final class ZoneLists {
     private static void widen(int[] zone, int[] zones, int rows, MarkingClocks deadlines) {
         for (int index = 0; index < rows * rows; index++) {
             if (zone[index] > zones[FIRST_ZONE + index]) {
-                boolean isUpperBound = index % rows == 0;
-                int widest = isUpperBound ? deadlines.limitFrom(index / rows, zone[index]) : OpenZones.INFINITE;
-                zone[index] = index < rows ? 0 : widest;
+                zone[index] = index < rows ? 0 : deadlines.limitFrom(index / rows, zone[index], index % rows == 0);
             }
         }
         OpenZones.close(zone, rows);

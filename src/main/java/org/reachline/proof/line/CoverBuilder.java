@@ -44,6 +44,7 @@ public final class CoverBuilder {
     private final List<IntFunction<List<Integer>>> signals = new ArrayList<>();
     private final List<Predicate<LineSwitch>> marks = new ArrayList<>();
     private Switches wanted = Switches.KEEPING;
+    private Predicate<LineSwitch> mayLoop = _ -> true;
     private boolean generous;
     private boolean apart;
     private IntPredicate timeDiverges = _ -> false;
@@ -135,6 +136,11 @@ public final class CoverBuilder {
 
     public void have(Switches some) {
         wanted = some;
+    }
+
+    /** Tells which urgent switches may be taken again and again in one instant. */
+    public void urgentLoopsCanHave(Predicate<LineSwitch> some) {
+        mayLoop = some;
     }
 
     /** Makes the cover's modes just the line's, in their order, even if some look alike. */
@@ -292,7 +298,7 @@ public final class CoverBuilder {
         int target = change.keepsAnything() || wanted == Switches.ALL
                 ? requireNonNull(modeOf.get(change.target()))
                 : CoverSwitch.EXIT;
-        boolean urgent = change.declared().urgent();
+        boolean urgent = change.declared().urgent() && (target == CoverSwitch.EXIT || mayLoop.test(change));
         boolean idle = target == CoverSwitch.EXIT || (target == source && !urgent && places.isUnchangedBy(change));
         if (idle && wanted != Switches.WITH_EXITS) {
             return Optional.empty();

@@ -1,6 +1,6 @@
 package org.reachline.proof.cover;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Finds zones that hold every moment of every run of a cover, for each marking and each tag of an observer. It runs once, on one thread,
- * and takes the oldest marking first. It throws {@link NoVerdictException} once its budget or the memory is spent.
+ * and takes the oldest marking first, so that its zones have mostly settled before they are passed on. It throws {@link NoVerdictException} once its budget or the memory is spent.
  */
 public final class CoverSearch {
     /** A comparison of two zones costs about this part of a move. */
@@ -31,8 +31,8 @@ public final class CoverSearch {
     private final List<ZoneLists> byTag = new ArrayList<>();
     /** A copy of the zones that are being expanded, since an edge may lead back to their marking. */
     private int[] fresh = {};
-    /** A tag and a marking for each list that has fresh zones. */
-    private final IntArrayFIFOQueue pending = new IntArrayFIFOQueue();
+    /** A marking and a tag for each list that has fresh zones. */
+    private final LongHeapPriorityQueue pending = new LongHeapPriorityQueue();
 
     /** A new marking's steps cost a look at each place and each transition. */
     private final int workPerMarking;
@@ -108,13 +108,13 @@ public final class CoverSearch {
             OpenZones.extrapolate(zone, rows, deadlines.stops);
             observer.reached(tag, marking, zone, rows);
             if (zonesOf(tag).add(marking, zone, rows, observer.mostZones(tag), deadlines)) {
-                pending.enqueue(tag);
-                pending.enqueue(marking);
+                pending.enqueue((long) marking << Integer.SIZE | tag);
             }
         });
         net.entries().stream().forEach(stepper::enter);
         for (long turn = 1; !pending.isEmpty() && !observer.hasSeenEnough(); turn++) {
-            expand(graph, stepper, pending.dequeueInt(), pending.dequeueInt());
+            long next = pending.dequeueLong();
+            expand(graph, stepper, (int) next, (int) (next >>> Integer.SIZE));
             if (turn % EXPANSIONS_PER_POLL == 0) {
                 spend(0);
             }

@@ -40,6 +40,8 @@ final class PathGoal {
         AT_FIRST,
         /** Some path fires a transition that falls due. */
         MOVES_AGAIN,
+        /** The same, or else the state is a deadlock, or each of its edges leads to a planned one. */
+        MOVES_OR_ENDS,
         /** Some step or switch leaves the state. */
         HAS_EDGE,
         /** Some step leaves the state, or an urgent switch. */
@@ -67,6 +69,10 @@ final class PathGoal {
 
     boolean takesSwitches() {
         return !scope.isLocal() && kind != Kind.HAS_STEP;
+    }
+
+    boolean isPlannedEnd(int mode) {
+        return board.questions().isPlannedEnd(mode);
     }
 
     boolean isRequired() {

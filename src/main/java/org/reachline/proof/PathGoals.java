@@ -35,6 +35,7 @@ final class PathGoals {
                 board,
                 Kind.MOVES_AGAIN,
                 question -> question instanceof Question.NoStandstill || question instanceof Question.NoDeadlock));
+        goals.add(builtIn(board, Kind.MOVES_OR_ENDS, Question.NoStandstill.class::isInstance));
         goals.add(builtIn(board, Kind.HAS_EDGE, Question.NoDeadlock.class::isInstance));
         goals.add(builtIn(board, Kind.HAS_STEP, Question.NoSwitchOnlyState.class::isInstance));
         return goals;

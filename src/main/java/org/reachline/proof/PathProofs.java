@@ -38,8 +38,8 @@ final class PathProofs {
     private final Reads faults;
 
     private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
-    /** The goals for which a real run has been sought that shows them to fail. */
-    private final Set<PathGoal> sought = new HashSet<>();
+    /** The goals for which a real run has been sought that shows them to fail, each with the stations that were exact. */
+    private final Set<List<?>> sought = new HashSet<>();
 
     PathProofs(ModeCluster cluster, Map<PathGoal, BitSet> goals, TimeProofs time, Effort effort) {
         this.cluster = cluster;
@@ -137,7 +137,8 @@ final class PathProofs {
 
     /** Seeks a real run into each of some modes, to a state in which the cover shows that a formula is false. */
     private void refute(Rung rung, Reads reads, PathGoal goal, BitSet suspects) {
-        if (suspects.stream().allMatch(mode -> goal.refutedBy(mode).isEmpty()) || !sought.add(goal)) {
+        if (suspects.stream().allMatch(mode -> goal.refutedBy(mode).isEmpty())
+                || !sought.add(List.of(goal, rung.exact()))) {
             return;
         }
         CoverBuilder builder = newCover(rung, reads, goal.takesSwitches());

@@ -10,15 +10,20 @@ import java.util.OptionalInt;
 import java.util.function.Function;
 import org.reachline.model.Fairness;
 import org.reachline.model.Formula;
+import org.reachline.model.Model;
+import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.PathFormula;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.LineSwitch;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /** Says a {@link PathGoal} in the terms of one cover, and adds to that the facts and signals which it needs. Use on one thread. */
 final class PathTranslator {
+    private static final PathFormula MOVES_AGAIN =
+            new PathFormula.CanReach(PathFormula.TRUE, new PathFormula.FallsDue(), List.of(), NONE);
     private static final StateFormula HAS_NO_PATH = StateFormula.not(StateFormula.existsGlobally(StateFormula.truth()));
 
     private final ModeCluster cluster;
@@ -48,7 +53,8 @@ final class PathTranslator {
     PathFormula whole() {
         return switch (goal.kind) {
             case ALWAYS, AT_FIRST -> translate(goal.formula);
-            case MOVES_AGAIN -> new PathFormula.CanReach(PathFormula.TRUE, new PathFormula.FallsDue(), List.of(), NONE);
+            case MOVES_AGAIN -> MOVES_AGAIN;
+            case MOVES_OR_ENDS -> movesOrEnds();
             case HAS_EDGE, HAS_STEP -> new PathFormula.HasEdge();
         };
     }
@@ -101,6 +107,21 @@ final class PathTranslator {
                 .boxed()
                 .toList();
         return new PathFormula.FollowsFrom(new PathFormula.CanReach(PathFormula.TRUE, nowhere, others, exits));
+    }
+
+    private PathFormula movesOrEnds() {
+        if (!builder.hasAll(cluster.rungs.stations)) {
+            return new PathFormula.Unknown();
+        }
+        Model model = cluster.line.model();
+        Interpreter interpreter = new Interpreter(model);
+        PathFormula ends = new PathFormula.MovesOrEnds(
+                builder.fact(mode -> LineCondition.constant(goal.isPlannedEnd(mode)), false),
+                builder.mark(change -> !change.keepsAnything()
+                        && goal.isPlannedEnd(change.target())
+                        && interpreter.isDeadlock(State.declared(model, change.target()))));
+        return new PathFormula.Negation(
+                new PathFormula.All(List.of(new PathFormula.Negation(MOVES_AGAIN), new PathFormula.Negation(ends))));
     }
 
     private PathFormula hasFairPath() {

@@ -37,8 +37,8 @@ final class ZenoProof {
         BitSet started = new BitSet();
         change.guard().readStations().stream()
                 .mapToObj(line.stations()::get)
-                .filter(station -> earlier.stream()
-                        .noneMatch(other -> other.target() == change.source() && other.keeps(station)))
+                .filter(station ->
+                        earlier.stream().noneMatch(other -> other.target() == change.source() && other.keeps(station)))
                 .forEach(station -> started.or(station.places()));
         if (started.isEmpty()) {
             return true;

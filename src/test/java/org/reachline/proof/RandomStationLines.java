@@ -98,6 +98,7 @@ final class RandomStationLines {
         Module common = partsOf(stations, List.of(0, 1), "s");
         text.append("initial C0\nproperty home : AG EF in C0\n");
         text.append(property(common)).append(property(common));
+        text.append(dice.chance(0.3) ? "allow deadlock in C%d\n".formatted(modes - 1) : "");
         text.append(dice.chance(0.12) ? "firing concurrent\n" : "");
         text.append(dice.chance(0.12) ? "timing earliest\n" : "");
         for (int count = dice.chance(0.3) ? dice.between(1, 3) : 0; count > 0; count--) {

@@ -15,6 +15,15 @@ public sealed interface PathFormula {
     /** Some transition falls due, sooner or later. */
     record FallsDue() implements PathFormula {}
 
+    /**
+     * Each edge from the state fires a transition that falls due, or leads to a planned end. So the state is no standstill that counts. The
+     * cover must show every {@code anytime} step of the line.
+     *
+     * @param planned the fact that the mode's deadlocks are planned
+     * @param endingExits the mark of the exits to such a deadlock
+     */
+    record MovesOrEnds(int planned, int endingExits) implements PathFormula {}
+
     /** Some step leaves the state, or an urgent switch, or any switch if paths may take those. */
     record HasEdge() implements PathFormula {}
 

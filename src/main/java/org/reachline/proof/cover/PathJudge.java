@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.reachline.proof.cover.PathFormula.FallsDue;
 import org.reachline.proof.cover.PathFormula.FollowsFrom;
 import org.reachline.proof.cover.PathFormula.HasEdge;
 import org.reachline.proof.cover.PathFormula.HasFairPath;
+import org.reachline.proof.cover.PathFormula.MovesOrEnds;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
 import org.reachline.proof.cover.PathFormula.Unknown;
@@ -66,6 +69,8 @@ final class PathJudge {
                 yield arena.where(marking -> game.winsAfter(signal, marking));
             }
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
+            case MovesOrEnds ends ->
+                arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
             case HasFairPath(FairSignals fairness) ->
                 FairPaths.existEverywhere(arena, fairness, switching) ? arena.reached : new BitSet();
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
@@ -89,8 +94,15 @@ final class PathJudge {
                 goals.or(maybe(goal));
                 yield arena.reaching(goals, passable, this::isOnPaths);
             }
-            case Unknown _, HasFairPath _, FollowsFrom _, FallsDue _, HasEdge _, CanReachAfter _, MustReach _, WaitsEnd _ ->
-                arena.reached;
+            case Unknown _,
+                    MovesOrEnds _,
+                    HasFairPath _,
+                    FollowsFrom _,
+                    FallsDue _,
+                    HasEdge _,
+                    CanReachAfter _,
+                    MustReach _,
+                    WaitsEnd _ -> arena.reached;
         };
     }
 
@@ -98,6 +110,19 @@ final class PathJudge {
         BitSet common = (BitSet) arena.reached.clone();
         sets.forEach(common::and);
         return common;
+    }
+
+    private boolean isPossible(int edge) {
+        return arena.isTaken(edge) || graph.move(edge).isExit();
+    }
+
+    private boolean movesOrEnds(int edge, MovesOrEnds ends) {
+        CoverMove move = graph.move(edge);
+        if (move.isExit()) {
+            return requireNonNull(move.change()).marks().get(ends.endingExits());
+        }
+        int target = graph.knownTarget(edge);
+        return move.natural() || (graph.holds(ends.planned(), target) && !arena.anyEdge(target, this::isPossible));
     }
 
     private boolean isSwitch(int edge) {

@@ -79,6 +79,10 @@ public final class CoverBuilder {
         });
     }
 
+    public boolean hasAll(BitSet stations) {
+        return stations.stream().allMatch(places.inside::get);
+    }
+
     public boolean isExact(int station) {
         return places.exact.get(station);
     }

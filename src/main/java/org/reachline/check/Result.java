@@ -54,7 +54,7 @@ public sealed interface Result {
         return Map.of();
     }
 
-    /** Returns the same result, labelled with those values. One that is pending stays as it is. */
+    /** Returns the same result, labelled with those values. */
     default Result withConstants(Map<String, Integer> values) {
         return switch (this) {
             case Complete it ->
@@ -90,7 +90,7 @@ public sealed interface Result {
             case Stopped it -> new Stopped(it.model, it.job, it.counterexample, it.work, it.against, values);
             case Unanswered it ->
                 new Unanswered(it.model, it.job, it.status, it.error, it.counterexamples, it.against, values);
-            case Pending it -> it;
+            case Pending it -> new Pending(it.model, it.job, it.status, it.progress, it.error, values);
         };
     }
 
@@ -483,8 +483,18 @@ public sealed interface Result {
             Progress progress,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            String error)
+            String error,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants)
             implements Result {
+        public Pending {
+            constants = Objects.requireNonNullElse(constants, Map.of());
+        }
+
+        public Pending(String model, String job, Status status, Progress progress, @Nullable String error) {
+            this(model, job, status, progress, error, Map.of());
+        }
+
         public Pending(String model, String job, Status status, Progress progress) {
             this(model, job, status, progress, null);
         }

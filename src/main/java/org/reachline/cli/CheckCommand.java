@@ -57,7 +57,11 @@ final class CheckCommand implements Callable<Integer> {
             if (venue.connection().isGiven()) {
                 reporting.linkTo(venue.connection().read());
             }
-            return reporting.report(spec.commandLine(), variants, variant -> variant.startOn(checks));
+            return reporting.report(
+                    spec.commandLine(),
+                    variants,
+                    variant -> checks.start(variant.model().toString(), variant::read)
+                            .map(variant::label));
         }
     }
 }

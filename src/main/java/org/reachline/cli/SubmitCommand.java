@@ -69,8 +69,9 @@ final class SubmitCommand implements Callable<Integer> {
         String model = variant.model().toString();
 
         return submitter
-                .submit(model, variant.files(), submitted -> receipt(model, submitted))
-                .exceptionally(failure -> submitter.unsent(model, failure));
+                .submit(model, variant::read, submitted -> receipt(model, submitted))
+                .exceptionally(failure -> submitter.unsent(model, failure))
+                .thenApply(variant::label);
     }
 
     private int print(Result receipt) {

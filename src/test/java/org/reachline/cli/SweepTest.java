@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.MoreCollectors;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,12 +119,14 @@ class SweepTest {
         CommandRun.clusterUp(folder, 1, ReservedPorts.take(4)).expect(0);
         try {
             Path cluster = folder.resolve("cluster/cluster.json");
-            List<String> jobs = CommandRun.of(
-                            "submit", model, "--cluster", cluster, "--only", "cycle", "--set", "STROKE=32,33")
+            List<Result> receipts = CommandRun.of(
+                            "submit", model, "--json", "--cluster", cluster, "--only", "cycle", "--set", "STROKE=32,33")
                     .expect(0)
-                    .out()
-                    .lines()
-                    .toList();
+                    .results();
+            assertThat(receipts)
+                    .extracting(Result::constants)
+                    .containsExactly(Map.of("STROKE", 32), Map.of("STROKE", 33));
+            List<String> jobs = Lists.transform(receipts, Result::job);
             List<Result> results = CommandRun.of(
                             "result", "--wait", "--json", "--cluster", cluster, jobs.get(0), jobs.get(1))
                     .expect(1)

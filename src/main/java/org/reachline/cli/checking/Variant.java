@@ -1,30 +1,46 @@
 package org.reachline.cli.checking;
 
-import static java.util.Objects.requireNonNull;
-
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.reachline.check.Result;
 import org.reachline.check.report.Wording;
 import org.reachline.model.language.Sources;
 
-/**
- * A model under one combination of the values of {@code --set}.
- *
- * @param varied the values of those constants that have several, as a user would write them
- * @param files reads the model, with all that is asked of it
- */
-public record Variant(Path model, Map<String, String> varied, Supplier<Sources> files) {
-    /** Its result has the constants, whatever becomes of the check. */
-    public Ticket startOn(Checks checks) {
-        AtomicReference<Map<String, Integer>> constants = new AtomicReference<>(Map.of());
-        return checks.start(model.toString(), () -> {
-                    Sources sources = files.get();
-                    constants.set(sources.asked().constants());
-                    return sources;
-                })
-                .map(result -> result.withConstants(requireNonNull(constants.get())));
+/** A model under one combination of the values of {@code --set}. Thread-safe. */
+public final class Variant {
+    private final Path model;
+    private final Map<String, String> varied;
+    private final Supplier<Sources> files;
+
+    /** All that are set, in the model's unit. They are known once it has been read. */
+    private volatile Map<String, Integer> constants = Map.of();
+
+    Variant(Path model, Map<String, String> varied, Supplier<Sources> files) {
+        this.model = model;
+        this.varied = varied;
+        this.files = files;
+    }
+
+    public Path model() {
+        return model;
+    }
+
+    /** Returns the values of those constants that have several, as a user would write them. */
+    public Map<String, String> varied() {
+        return varied;
+    }
+
+    /** Reads the model, with all that is asked of it. */
+    public Sources read() {
+        Sources sources = files.get();
+        constants = sources.asked().constants();
+        return sources;
+    }
+
+    /** Gives a result its constants, whatever has become of the check. */
+    public Result label(Result result) {
+        return result.withConstants(constants);
     }
 
     @Override

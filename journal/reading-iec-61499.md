@@ -47,5 +47,7 @@ Structured Text is parsed by hand, in about 500 lines that compile straight to c
 They belong to others, so the project's tests use files of their own.
 
 - **FORTE's own runs,** 40 random networks for 60 ms each: all deliveries are equal, in order. Each run is also a path of the net, with equal ECC states and variables after every millisecond.
-- **19 public blocks:** the 13 that should be read have the expected findings and the same transitions never taken, and the 6 others are refused for the expected reason.
+- **4diac's 30 reference examples:** all have the expected events and values. In two, that is what FORTE does, and not what the example's comment says.
+- **796 different files of 4diac's examples** were read with 23 library types: 567 are taken, and none crashes the reader. 151 are service blocks, 29 need a range, and 27 lack a type. This found `TIME_IN_MS_TO_LINT`, `ROL` and `MUX` missing, which were then added.
+- **19 public blocks:** the 13 that should be read have the expected findings and the same transitions never taken (for ten, the tuples of ECC states were counted too, and are equal), and the 6 others are refused for the expected reason.
   One expectation was the converter's own limit: `EC_Pump` was to ask for a range, but its counter is a USINT, and all its 256 values are now checked.

@@ -114,6 +114,34 @@ class ImportedBlocksTest {
     }
 
     @Test
+    void anOutputIsWhatWasLastSentAndAJamNamesIt() throws IOException {
+        new BlockXml("Late")
+                .in("INIT")
+                .out("CNF Q N")
+                .vars("Output", "Q BOOL", "N INT")
+                .state("Idle", "")
+                .state("Send", "N := 2;", "CNF")
+                .state("Unsent", "Q := TRUE; N := 3;")
+                .go("Idle", "INIT", "Send")
+                .go("Send", "1", "Unsent")
+                .write(folder, "fbt");
+        Path model = model("""
+                import "Late.fbt"
+                module Valve { input condition open, two  place shut = 1, ready  transition arm : shut -> ready when two  transition go : ready -> when open }
+                configuration C {
+                  instance plc : Late  instance valve : Valve
+                  connect plc.Q -> valve.open  connect plc.N[2] -> valve.two
+                  invariant as_sent : not plc.Q and plc.N <= 2
+                }""");
+
+        assertThat(commands.check(1, model))
+                .contains(
+                        "go waits for a token in plc.Q",
+                        "plc: it waits for an event that it reacts to, in plc.ECC.Unsent")
+                .doesNotContain("as_sent", "~");
+    }
+
+    @Test
     void ioBlocksOfAnApplicationAreItsPorts() throws IOException {
         new BlockXml("IX").out("IND IN").vars("Output", "IN BOOL").write(folder, "fbt");
         new BlockXml("QX").in("REQ OUT").vars("Input", "OUT BOOL").write(folder, "fbt");

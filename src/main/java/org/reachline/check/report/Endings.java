@@ -136,9 +136,7 @@ public final class Endings {
     }
 
     private static String within(String instance, String reason) {
-        return reason.startsWith(instance + ".") || reason.startsWith(instance + " ")
-                ? reason.substring(instance.length() + 1)
-                : reason;
+        return reason.startsWith(instance + ".") ? reason.substring(instance.length() + 1) : reason;
     }
 
     private static String tokens(Stream<Integer> places, Configuration configuration, State state) {

@@ -53,9 +53,9 @@ record Obstacles(
         List<String> faults = marked.stream().filter(ReactionNames::isFault).toList();
         List<String> states = marked.stream().filter(ReactionNames::isEccState).toList();
         return faults.isEmpty()
-                ? instance.path() + " waits for an event that it reacts to"
+                ? "it waits for an event that it reacts to"
                         + (states.isEmpty() ? "" : ", in " + Phrases.list(states, "and"))
-                : instance.path() + " has stopped at " + Phrases.list(faults, "and");
+                : "it has stopped at " + Phrases.list(faults, "and");
     }
 
     /** Whether an instance holds tokens that nothing the other instances do could move. */

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.StValue;
@@ -41,33 +41,23 @@ final class CellPlaces {
 
     private final SetMultimap<Copy, Name> copying = LinkedHashMultimap.create();
 
-    /** A variable that never changes is shown only if it is among the observed cells. */
-    CellPlaces(NetMembers net, Map<Cell, List<StValue>> values, Map<Cell, Ecc> charts, Set<Cell> observed) {
+    /** The variables and connections without a name get auxiliary places. */
+    CellPlaces(NetMembers net, Map<Cell, List<StValue>> values, Map<Cell, Ecc> charts, Map<Cell, String> names) {
         this.net = net;
         this.values = values;
-        values.forEach((cell, held) -> holdings.put(
-                cell,
-                declare(
-                        cell,
-                        held,
-                        charts,
-                        cell.kind == Cell.Kind.VARIABLE && (held.size() > 1 || observed.contains(cell)))));
+        values.forEach((cell, held) -> holdings.put(cell, declare(cell, held, charts, names.get(cell))));
     }
 
     private Map<StValue, Holding> declare(
-            Cell cell, List<StValue> held, Map<Cell, Ecc> charts, boolean isShownVariable) {
+            Cell cell, List<StValue> held, Map<Cell, Ecc> charts, @Nullable String shown) {
         Map<StValue, Holding> places = new HashMap<>();
         boolean isNumber = cell.kind == Cell.Kind.VARIABLE || cell.kind == Cell.Kind.CONNECTION;
         if (isNumber
                 && held.stream()
                         .allMatch(value ->
                                 value instanceof StValue.Known(long number) && number >= 0 && number <= MOST_TOKENS)) {
-            // The port of an input has taken its name.
-            Name place = net.place(
-                    isShownVariable
-                            ? net.name(net.has(cell.name) ? cell.name + ".sampled" : cell.name, cell.location)
-                            : net.auxiliary(),
-                    number(cell.initial));
+            Name place =
+                    net.place(shown == null ? net.auxiliary() : net.name(shown, cell.location), number(cell.initial));
             long highest = held.stream().mapToLong(CellPlaces::number).max().orElseThrow();
             held.forEach(value -> places.put(value, new Holding(place, number(value), number(value) == highest)));
             return places;
@@ -87,9 +77,7 @@ final class CellPlaces {
                                             + (held.size() > 2 ? "_" + cell.type.spell(value) : ""),
                                     cell.location);
                 default ->
-                    isShownVariable
-                            ? net.name(cell.name + "=" + cell.type.spell(value), cell.location)
-                            : net.auxiliary();
+                    shown != null ? net.name(shown + "=" + cell.type.spell(value), cell.location) : net.auxiliary();
             };
             places.put(value, new Holding(net.place(name, value.equals(cell.initial) ? 1 : 0), 1, true));
         }

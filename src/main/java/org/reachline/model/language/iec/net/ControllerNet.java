@@ -72,10 +72,33 @@ public final class ControllerNet {
         controller
                 .blocks()
                 .forEach(block -> Optional.ofNullable(block.ecc).ifPresent(ecc -> charts.put(ecc.current(), ecc)));
-        places = new CellPlaces(net, behaviour.values(), charts, observed(controller, false, mentioned));
+        places = new CellPlaces(net, behaviour.values(), charts, namesOfCells(hasPlant));
         checks = new DefaultChecks(net);
         unstarted = net.place(net.auxiliary(), 1);
         ready = net.place(net.auxiliary(), 0);
+    }
+
+    /** A variable that never changes is shown only if a formula names it. An output that a plant reads goes by what was sent. */
+    private Map<Cell, String> namesOfCells(boolean hasPlant) {
+        Map<Cell, String> names = new HashMap<>();
+        if (hasPlant) {
+            controller
+                    .boundary()
+                    .dataOut
+                    .forEach((path, variable) -> variable.cells().stream()
+                            .filter(cell -> cell.kind == Cell.Kind.CONNECTION)
+                            .forEach(cell -> names.put(
+                                    cell,
+                                    path + cell.name.substring(variable.name().length()))));
+        }
+        Set<String> sent = Set.copyOf(names.values());
+        Set<Cell> observed = observed(controller, hasPlant, mentioned);
+        behaviour.values().forEach((cell, held) -> {
+            if (cell.kind == Cell.Kind.VARIABLE && (held.size() > 1 || observed.contains(cell))) {
+                names.put(cell, cell.name + (net.has(cell.name) || sent.contains(cell.name) ? ".held" : ""));
+            }
+        });
+        return names;
     }
 
     /** Returns the cells that matter whatever the reactions look at: states, timers, what a plant reads, and what formulas name. */
@@ -87,6 +110,7 @@ public final class ControllerNet {
             // A subapplication's variables are only wiring, and hold nothing.
             block.variables.values().stream()
                     .filter(variable -> block.kind != Block.Kind.SUBAPPLICATION && mentioned.contains(variable.name()))
+                    .filter(variable -> !hasPlant || block.parent != null || !block.outputs.containsValue(variable))
                     .forEach(variable -> cells.addAll(variable.cells()));
         }
         controller.boundary().dataOut.forEach((path, variable) -> {

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * A cover must allow each place of a station at each moment at which the model does. A clock counts the moments, and an invariant denies
  * each pair of a place and a moment. The ladder must prove just the true ones, though each false one also meets the station's interface.
+ * A third station sees to that: a slice that was the whole line would refute it first.
  */
 class ProofTimingTest {
     private static String line(String transitions, String switching) {
@@ -18,7 +19,7 @@ class ProofTimingTest {
             module Box(d) { input condition may  instance c : Cell(d)  instance l : Lamp  connect may -> c.may }
             module Clock { output condition begun = n >= 1  place beat = 1, n, spare
               transition tick : beat[1, 1] -> beat + n when n < 12 }
-            configuration A { instance s : Box(0)  instance clock : Clock  connect clock.begun -> s.may
+            configuration A { instance s : Box(0)  instance clock : Clock  instance other : Lamp  connect clock.begun -> s.may
               for k in 0..12 {
                 invariant no_a[k] : not (clock.n == k and s.c.a)  invariant not_after_a[k] : not (clock.n == k and s.c.after_a)
                 invariant no_b[k] : not (clock.n == k and s.c.b)  invariant not_after_b[k] : not (clock.n == k and s.c.after_b) } }

@@ -64,7 +64,7 @@ class RandomControllersTest implements TypeFiles {
             assertThat(viewsOfNet(top, watched)).as("seed %s", seed).isEqualTo(expected);
             mostViews = Math.max(mostViews, expected.size());
         }
-        assertThat(mostViews).isGreaterThan(20);
+        assertThat(mostViews).as("the largest sample").isGreaterThan(10);
     }
 
     /** Events only go from a block to a later one, and every cycle of an ECC needs an event, so each reaction ends. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.jobs;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -23,9 +24,7 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
 
     /** Takes the revocations, and never a token. One that cannot be read ends all tokens so far. Returns that, if it happened. */
     Optional<String> takeFrom(PagedTable leftover) throws IOException {
-        if (isOfAnotherCatalog(leftover)) {
-            return Optional.empty();
-        }
+        boolean ofAnotherCatalog = isOfAnotherCatalog(leftover);
         Map<String, byte[]> lacking = new HashMap<>();
         boolean damaged = false;
         for (String key : leftover.fingerprints(TokenLedger.REVOCATION).keySet()) {
@@ -42,14 +41,15 @@ record TokenImporter(Catalog.Lead lead, TokenLedger tokens, LedgersThread thread
             }
         }
         thread.run(() -> {
-            var _ = tokens.addRevocations(lacking);
+            var _ = tokens.addRevocations(
+                    ofAnotherCatalog ? Map.copyOf(Maps.filterValues(lacking, tokens::mayBeMeantForAToken)) : lacking);
         });
         return damaged ? Optional.of("its damage may hide a revocation, so all tokens have ended") : Optional.empty();
     }
 
     /**
      * Tells whether this catalog has been recovered or restored apart from a copy. Every token that counts was then made here, and the copy has
-     * never heard of it. A damaged copy may only seem to lack a gap.
+     * never heard of it. Its revocations may still be meant for one, if the operator reached the wrong catalog. A damaged copy may only seem to lack a gap.
      */
     private boolean isOfAnotherCatalog(PagedTable leftover) throws IOException {
         return leftover.fingerprints(Salvage.INCOMPLETE).isEmpty()

@@ -125,6 +125,19 @@ public final class TokenLedger {
                         && unknownToGrant.findAny().isEmpty();
     }
 
+    /**
+     * Tells whether a revocation from another catalog is dated after a token of its owner that counts here, or names no owner. Only dates can
+     * order the two. They can thus end a token, and never keep one that the revoking catalog knew.
+     */
+    boolean mayBeMeantForAToken(byte[] record) {
+        Revocation revocation = Records.read(record, Revocation.class);
+        return revocation.owner().equals(EVERYONE)
+                || grants.entrySet().stream()
+                        .anyMatch(grant -> OwnerNames.areSame(grant.getValue().owner(), revocation.owner())
+                                && grant.getValue().madeMillis() <= revocation.madeMillis()
+                                && admits(grant.getKey().substring(GRANT.length())));
+    }
+
     /** They may be those of a leftover copy, and count before they are durable. */
     CompletableFuture<Void> addRevocations(Map<String, byte[]> records) {
         records.forEach(this::noteRevocation);

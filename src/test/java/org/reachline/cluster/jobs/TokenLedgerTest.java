@@ -90,7 +90,6 @@ class TokenLedgerTest {
             second.grant("ada", "before the recovery");
             recover(first, first.wallMillis);
             first.grant("ada", "of the other catalog");
-            first.tokens.revoke("bob", "1").join();
             recover(second, second.wallMillis);
             second.grant("bob", "made since");
 
@@ -99,6 +98,28 @@ class TokenLedgerTest {
             assertThat(List.of("before the recovery", "of the other catalog", "made since"))
                     .filteredOn(second.tokens::admits)
                     .containsExactly("made since");
+        }
+    }
+
+    @Test
+    void aRevocationThatReachedTheReplacedCatalogEndsTheEarlierTokensOfTheRecoveredOne() throws IOException {
+        try (TestLedger replaced = TestLedger.form(root.resolve("replaced"), LedgerLimits.DEFAULT);
+                TestLedger recovered = TestLedger.form(root.resolve("recovered"), LedgerLimits.DEFAULT)) {
+            replaced.tokens.revoke("bob", "1").join();
+            recover(recovered, 5);
+            recovered.wallMillis += 1_000;
+            recovered.grant("ada", "made before the revocation");
+            recovered.grant("bob", "made after the revocation");
+            replaced.wallMillis += 2_000;
+            replaced.tokens.revoke("ada", "2").join();
+
+            recovered.merge(replaced.asLeftover());
+
+            for (int leader = 0; leader < 2; leader++, recovered.takeOver()) {
+                assertThat(List.of("made before the revocation", "made after the revocation"))
+                        .filteredOn(recovered.tokens::admits)
+                        .containsExactly("made after the revocation");
+            }
         }
     }
 

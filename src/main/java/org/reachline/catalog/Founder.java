@@ -200,13 +200,10 @@ final class Founder {
 
     /**
      * An acknowledged write lies on a majority. So it has reached the source, unless all of those members have lost their disks, or the source
-     * is from before the last recovery. A first founding that broke has acknowledged nothing.
+     * is from before the last recovery.
      */
     private static boolean mayLackWrites(Holding source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
-        boolean isFirstSeed =
-                source.copy().wasNeverUsed() && !source.copy().group().equals(GroupId.NONE);
         return roster.lineage().hasServed()
-                && !isFirstSeed
                 && (source.isOfOtherCatalogThan(roster)
                         || roster.group()
                                 .hasMajority(member -> !requireNonNull(replies.get(Group.addressOf(member)))

@@ -287,6 +287,9 @@ class ForeignCopyTest {
             group.assertStalls();
             assertThatThrownBy(() -> group.admin().recover(List.of(), false))
                     .hasMessageContaining("different clusters");
+            for (String name : holders) {
+                assertUntouched(group, name);
+            }
 
             group.stop(holders);
             for (String name : holders) {

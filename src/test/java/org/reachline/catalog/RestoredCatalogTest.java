@@ -17,7 +17,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Seed;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
 
 /** A restore cuts a history off. A disk of that history gives its contents to the one that follows, and never its log. */
@@ -205,6 +210,50 @@ class RestoredCatalogTest {
             assertThat(HistoryGaps.of(TestGroup.await(group.member(group.leader())::lead)))
                     .as("the gaps that end all tokens")
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void theDiskOfALaterMemberIsMergedAndLeavesTheRestoredMemberInPlace() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            backUp(group);
+            group.replace("a", "b");
+            group.put("later", "kept");
+            group.stop(group.runningNames());
+            group.restore("a");
+            group.start("a");
+            group.recoverFromTheseDisks(group.peers());
+            group.put("since", "kept");
+
+            group.start("b");
+
+            awaitTrue(() -> group.get("later").equals("kept"));
+            assertThat(group.get("since")).isEqualTo("kept");
+            assertThat(group.member(group.leader()).members()).isEqualTo(group.peers());
+        }
+    }
+
+    /** The third member has heard that the catalog serves, but none of its writes. */
+    @Test
+    void twoEmptyDisksBesideAnUnusedFirstSeedDenyNothing() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            Roster served = TestGroup.await(() -> group.standing("c")
+                    .map(MemberStanding::roster)
+                    .filter(list -> list.lineage().hasServed()));
+            GroupId first = group.awaitRun("c").group();
+            group.stop(group.names);
+            for (String name : group.names) {
+                group.wipe(name);
+            }
+            CatalogFolder folder = new CatalogFolder(group.folder("c"));
+            folder.marks().keepOnly(folder.create(new CopyLabel(first, served), Seed::writeEmpty));
+
+            group.start(group.names);
+
+            awaitTrue(() -> group.admin().awaitsRecovery() || !group.leads().isEmpty());
+            assertThat(group.leads()).isEmpty();
         }
     }
 

@@ -25,6 +25,7 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
@@ -289,6 +290,10 @@ final class LocalCopyManager {
     synchronized Copy seed(CatalogRequest.Start start, PagedTable loan) throws IOException {
         CopySummary source = start.source();
         boolean equal = !usable(summary -> summary.digest() == source.digest()).isEmpty();
+        if (!equal && start.holder().equals(Group.addressOf(self))) {
+            // As its own lender it would wait for the lock that it holds here, until the call times out.
+            throw new IOException("the copy that this member offered must be read again");
+        }
         Copy copy = create(CopyLabel.ofRun(start.group(), start.roster()), draft -> {
             List<HeldCopy> usable = usable(_ -> true);
             Table own = equal

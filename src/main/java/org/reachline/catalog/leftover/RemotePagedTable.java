@@ -1,8 +1,13 @@
 package org.reachline.catalog.leftover;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.reachline.catalog.protocol.FingerprintPage;
@@ -26,13 +31,29 @@ public record RemotePagedTable(
     /** The first call has the holder read the copy's whole log. */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Duration FIRST_REPEAT = Duration.ofSeconds(2);
+
     @Override
     public FingerprintPage fingerprintPage(String prefix, String after) throws IOException {
-        return keys.apply(prefix, after).call(transport, holder, TIMEOUT);
+        return call(keys.apply(prefix, after));
     }
 
     @Override
     public ValuePage valuePage(List<String> wanted) throws IOException {
-        return values.apply(wanted).call(transport, holder, TIMEOUT);
+        return call(values.apply(wanted));
+    }
+
+    /** The catalog may serve nobody meanwhile, so a call that may be lost is repeated, ever more rarely. The first outcome counts. */
+    private <R> R call(NodeCall<R> call) throws IOException {
+        CompletableFuture<R> reply = call.send(transport, holder, TIMEOUT);
+        for (Duration patience = FIRST_REPEAT; ; patience = patience.multipliedBy(2)) {
+            try {
+                return Uninterruptibles.getUninterruptibly(reply, patience);
+            } catch (TimeoutException _) {
+                reply = reply.applyToEither(call.send(transport, holder, TIMEOUT), Function.identity());
+            } catch (ExecutionException e) {
+                throw new IOException(Throwables.getRootCause(e).getMessage(), e);
+            }
+        }
     }
 }

@@ -31,6 +31,16 @@ public interface Catalog {
         return List.of();
     }
 
+    /** Returns the id of the catalog that this node belongs to, be it a member or not. A cluster's first has the empty id. */
+    default String id() {
+        return "";
+    }
+
+    /** Tells whether this node is in the catalog with an id, or in one that replaces it. */
+    default boolean isInCatalog(String id) {
+        return id.equals(id());
+    }
+
     /** One unbroken period of leadership. Once it has ended, or a write has failed, all its futures fail. */
     interface Lead {
         /** Is greater than the term of every earlier lead. */

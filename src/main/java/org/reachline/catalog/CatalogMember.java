@@ -20,6 +20,7 @@ import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Lineage;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
@@ -108,7 +109,14 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         return leftovers;
     }
 
-    /** Tells whether this node is in the catalog with an id, or in one that replaces it. */
+    @Override
+    public String id() {
+        Lineage known = seat.lineage();
+        String ofFile = seat.listing().catalogId();
+        return known.covers(ofFile) ? known.id() : ofFile;
+    }
+
+    @Override
     public boolean isInCatalog(String id) {
         return seat.lineage().covers(id);
     }

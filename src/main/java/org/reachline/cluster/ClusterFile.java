@@ -26,7 +26,7 @@ import org.reachline.platform.transport.Peer;
  * The connection file: all that a client or a new node needs to reach a cluster.
  *
  * @param catalog the catalog's members; one that is still up is enough
- * @param catalogId the id that the last recovery gave the catalog, or else empty. Members and commands with this file refuse any earlier catalog, and
+ * @param catalogId the id that the last recovery gave the catalog, or else empty. Nodes and commands with this file refuse any earlier catalog, and
  *     any that was recovered apart from it.
  */
 public record ClusterFile(

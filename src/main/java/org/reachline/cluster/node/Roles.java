@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.Catalog;
@@ -63,6 +64,7 @@ final class Roles implements EventLoop.Handler {
         this.environment = environment;
         this.limits = limits;
         pause = new ElectionPause(environment::pauseChecks);
+        worker.seekIn(catalog.id(), List.of());
     }
 
     Optional<Term> term() {
@@ -84,7 +86,7 @@ final class Roles implements EventLoop.Handler {
         switch (packet) {
             case Packet.Standby(String name) -> standbys.note(name, sender);
             case Packet.Seek seek ->
-                term.ifPresentOrElse(held -> held.leader().receive(seek, sender), () -> refer(seek, sender));
+                term.ifPresentOrElse(held -> admit(seek, sender, held.leader()), () -> refer(seek, sender));
             case Packet.Reports reports ->
                 asLeader(() -> term.ifPresent(held -> held.leader().receive(reports, sender)));
             case Packet.Farewell farewell ->
@@ -96,6 +98,7 @@ final class Roles implements EventLoop.Handler {
             case Packet.Referral referral -> worker.receive(referral);
             case Packet.NameTaken refusal -> worker.receive(refusal);
             case Packet.OtherRelease refusal -> worker.receive(refusal);
+            case Packet.OtherCatalog refusal -> worker.receive(refusal);
             case Packet.Offer offer -> worker.receive(offer);
             case Packet.Orders orders -> worker.receive(orders);
         }
@@ -121,7 +124,7 @@ final class Roles implements EventLoop.Handler {
         });
         if (worker.leader().isEmpty()) {
             // After a recovery or a replacement, the worker may know none of the members.
-            worker.alsoAsk(catalog.listedMembers());
+            worker.seekIn(catalog.id(), catalog.listedMembers());
             catalog.leader().ifPresent(leader -> worker.receive(new Packet.Referral(leader)));
         }
     }
@@ -172,6 +175,14 @@ final class Roles implements EventLoop.Handler {
                 self, worker.release(), lead, catalog::members, environment, ledgers, leftovers::known, meters);
         lastWords.filter(_ -> environment.nowMillis() < lastWordsUntilMillis).ifPresent(leader::receive);
         return new Term(lead, leader, meters);
+    }
+
+    private void admit(Packet.Seek seek, Sender sender, Leader leader) {
+        if (catalog.isInCatalog(seek.catalogId())) {
+            leader.receive(seek, sender);
+        } else {
+            sender.answer(new Packet.OtherCatalog(self));
+        }
     }
 
     private void refer(Packet.Seek seek, Sender sender) {

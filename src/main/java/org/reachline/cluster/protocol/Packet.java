@@ -10,8 +10,8 @@ public sealed interface Packet {
     /** Keeps a worker's link to a member open, so that it is there when that member comes to lead. */
     record Standby(String worker) implements Packet {}
 
-    /** A worker asks for a session in place of this one. */
-    record Seek(Peer worker, String release, long session) implements Packet {
+    /** A worker asks for a session in place of this one, with the leader of the catalog that has this id or replaces it. */
+    record Seek(Peer worker, String release, String catalogId, long session) implements Packet {
         /** Tells whether this process has never had a session. */
         public boolean fromNewProcess() {
             return session < 0;
@@ -33,6 +33,9 @@ public sealed interface Packet {
 
     /** The leader offers none, since it runs another build, whose tasks and answers may mean something else. */
     record OtherRelease(String leadersRelease) implements Packet {}
+
+    /** The leader offers none, since its catalog has been replaced, or was recovered apart from the worker's. */
+    record OtherCatalog(Peer leader) implements Packet {}
 
     /** From a worker to the leader. With no reports it is a heartbeat. */
     record Reports(SessionFrame<Report> frame, Vitals vitals) implements Packet {}

@@ -29,6 +29,7 @@ final class MemberLinks {
     private final List<Peer> firstMembers;
     private final Set<Peer> followed = new HashSet<>();
     private volatile List<Peer> members;
+    private String catalogId = "";
     private int turn;
     private int seeks;
     private long seekAtMillis = Long.MIN_VALUE;
@@ -62,6 +63,10 @@ final class MemberLinks {
         return members;
     }
 
+    void seekIn(String catalog) {
+        catalogId = catalog;
+    }
+
     void refer(Peer leader) {
         referred = leader;
     }
@@ -93,7 +98,7 @@ final class MemberLinks {
 
     private void seek(Peer member, long session, Heartbeats pace) {
         seekAtMillis = environment.nowMillis() + pauseMillis(pace);
-        environment.send(member, new Packet.Seek(self.peer(), self.release(), session));
+        environment.send(member, new Packet.Seek(self.peer(), self.release(), catalogId, session));
     }
 
     /** Grows with each round of the members. */

@@ -81,9 +81,9 @@ public final class NodeWorker {
         });
     }
 
-    /** Adds to the members among which it seeks a leader, until a leader names them all. */
-    public void alsoAsk(List<Peer> members) {
-        uplink.alsoAsk(members);
+    /** Names the catalog whose leader it seeks, and adds to the members that it asks, until a leader names them all. */
+    public void seekIn(String catalogId, List<Peer> members) {
+        uplink.seekIn(catalogId, members);
     }
 
     public void receive(Packet.Referral referral) {
@@ -95,6 +95,10 @@ public final class NodeWorker {
     }
 
     public void receive(Packet.OtherRelease refusal) {
+        uplink.receive(refusal);
+    }
+
+    public void receive(Packet.OtherCatalog refusal) {
         uplink.receive(refusal);
     }
 

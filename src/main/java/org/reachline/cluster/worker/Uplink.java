@@ -70,7 +70,8 @@ final class Uplink {
         members.learn(current);
     }
 
-    void alsoAsk(List<Peer> more) {
+    void seekIn(String catalogId, List<Peer> more) {
+        members.seekIn(catalogId);
         members.add(more);
     }
 
@@ -89,6 +90,12 @@ final class Uplink {
         misfit = "this node runs %s, and the leader %s. Stop all nodes, and start them on one release"
                 .formatted(release, refusal.leadersRelease());
         complain(misfit);
+    }
+
+    void receive(Packet.OtherCatalog refusal) {
+        complain(
+                "%s leads another catalog than this node's. If that is the one to go on, start this node with its connection file"
+                        .formatted(refusal.leader().name()));
     }
 
     /** Returns why the leader will never take this process, if one has said so since its last session. */

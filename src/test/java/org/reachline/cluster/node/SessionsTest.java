@@ -179,6 +179,22 @@ class SessionsTest {
         assertThat(inSession(cluster)).contains(node.peer);
     }
 
+    @Test
+    void aNodeOfAnotherCatalogGetsNoSession() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode node = cluster.nodes.getLast();
+        node.catalogId = "recovered";
+        node.restart();
+
+        cluster.time.pass(10_000);
+        assertThat(inSession(cluster)).hasSize(4).doesNotContain(node.peer);
+
+        node.catalogId = "";
+        node.restart();
+        cluster.time.pass(2_000);
+        assertThat(inSession(cluster)).contains(node.peer);
+    }
+
     private static JobSpec spreadOver(int nodes) {
         CheckOptions options = new CheckOptions(false, CheckOptions.Method.AUTO, nodes, 1_000, false, 5_000);
         return JobSpec.of(new Submission("key", "ann", "model", Models.sources(Models.PUSHER), options));

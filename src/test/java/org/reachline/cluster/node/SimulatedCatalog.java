@@ -81,8 +81,13 @@ final class SimulatedCatalog {
         }
     }
 
-    Catalog viewOf(Peer node) {
+    Catalog viewOf(Peer node, String id) {
         return new Catalog() {
+            @Override
+            public String id() {
+                return id;
+            }
+
             @Override
             public Optional<Lead> lead() {
                 return Optional.<Lead>of(current).filter(_ -> current.holder.equals(node));

@@ -49,6 +49,7 @@ final class SimulatedNode {
     /** What its next process is started with. */
     String release = "simulated";
 
+    String catalogId = "";
     long retentionMillis;
     int drives;
 
@@ -148,7 +149,7 @@ final class SimulatedNode {
                     this);
             roles = new Roles(
                     peer,
-                    simulation.catalog.viewOf(peer),
+                    simulation.catalog.viewOf(peer, catalogId),
                     SimulatedCatalog.NO_LEFTOVERS,
                     worker,
                     this,

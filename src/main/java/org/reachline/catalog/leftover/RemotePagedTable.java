@@ -1,5 +1,7 @@
 package org.reachline.catalog.leftover;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -48,7 +50,7 @@ public record RemotePagedTable(
         CompletableFuture<R> reply = call.send(transport, holder, TIMEOUT);
         for (Duration patience = FIRST_REPEAT; ; patience = patience.multipliedBy(2)) {
             try {
-                return Uninterruptibles.getUninterruptibly(reply, patience);
+                return requireNonNull(Uninterruptibles.getUninterruptibly(reply, patience));
             } catch (TimeoutException _) {
                 reply = reply.applyToEither(call.send(transport, holder, TIMEOUT), Function.identity());
             } catch (ExecutionException e) {

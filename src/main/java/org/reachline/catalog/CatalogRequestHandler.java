@@ -77,6 +77,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Start _,
                     CatalogRequest.Probe _,
                     CatalogRequest.Canvass _,
+                    CatalogRequest.IsAppending _,
                     CatalogRequest.ConfirmLeader _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
@@ -113,6 +114,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     reader.lend(call.digest(), table -> table.valuePage(call.keys()));
                 case CatalogRequest.Ask ask -> replica().answer(ask);
                 case CatalogRequest.Canvass canvass -> replica().answer(canvass);
+                case CatalogRequest.IsAppending question -> replica().answer(question);
                 case CatalogRequest.Raft call -> answer(call);
                 case CatalogRequest.Regroup(Group wanted) ->
                     replica().regroup(wanted).thenApply(_ -> wanted);

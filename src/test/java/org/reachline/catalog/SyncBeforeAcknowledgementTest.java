@@ -30,7 +30,7 @@ class SyncBeforeAcknowledgementTest {
             disks.hang((operation, file) ->
                     operation == FaultyDisks.Operation.FORCE && !file.startsWith(group.folder(leader)));
             try {
-                // The write fails once the leader has heard no follower for an election's time.
+                // The write fails once the leader takes the disks to hang.
                 assertThat(TestGroup.succeeds(lead.write(Map.of("second", new byte[1]), Set.of())))
                         .as("a write that only the leader has synced")
                         .isFalse();

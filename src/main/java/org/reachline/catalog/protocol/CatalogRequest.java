@@ -61,6 +61,9 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
         public record Reply(long ticket, long freeBytes, byte[] message) {}
     }
 
+    /** Asks whether a member is writing a leader's entries to its disk just now. The answer needs no disk. */
+    record IsAppending(String leader, GroupId group) implements CatalogRequest<Boolean> {}
+
     /** Asks whether a member has lost the leader of this term too, and would have the named one stand for election. */
     record Canvass(String name, GroupId group, long term, Position last) implements CatalogRequest<Canvass.Reply> {
         /** Has the ticket for the vote that may follow. */

@@ -17,6 +17,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -33,6 +34,9 @@ final class RaftGate {
     private final Membership membership;
     private final LeaderWatch leaderWatch;
     private final Replica replica;
+
+    /** The name of the leader whose entries are being written. */
+    private volatile @Nullable String appendingFor;
 
     RaftGate(
             Guard guard,
@@ -62,6 +66,11 @@ final class RaftGate {
         return reply.toByteArray();
     }
 
+    /** For any thread. */
+    boolean isAppendingFor(String leader) {
+        return leader.equals(appendingFor);
+    }
+
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {
         if (!Votes.allowed(floor, request) || !(request.getPreVote() || ticket == guard.ticket())) {
             return Votes.refusal(floor, request);
@@ -88,8 +97,8 @@ final class RaftGate {
                     .build();
         }
 
+        appendingFor = request.getServerRequest().getRequestorId().toStringUtf8();
         try {
-
             CompletableFuture<AppendEntriesReplyProto> written =
                     division.getRaftServer().appendEntriesAsync(request);
             // The entries may name earlier members, and take effect before they are written.
@@ -99,6 +108,8 @@ final class RaftGate {
             // Ratis keeps an entry in memory that it could not write, and would acknowledge it when it is sent again.
             replica.fail("it cannot write its log: " + Throwables.getRootCause(e));
             throw e;
+        } finally {
+            appendingFor = null;
         }
     }
 

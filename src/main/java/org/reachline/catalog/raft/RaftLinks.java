@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -33,6 +34,7 @@ import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Tickets;
 import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -47,6 +49,7 @@ final class RaftLinks implements RaftServerRpc {
     private final Guard guard;
     private final Replica replica;
     private final TableMachine machine;
+    private final SyncWait syncWait;
     private final AtomicInteger idleLooks = new AtomicInteger();
     private final Setbacks setbacks = new Setbacks();
     private final Tickets tickets = new Tickets();
@@ -55,7 +58,8 @@ final class RaftLinks implements RaftServerRpc {
     private final Map<String, Boolean> answers = new ConcurrentHashMap<>();
     private final Map<String, Long> failingSinceNanos = new ConcurrentHashMap<>();
 
-    RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine) {
+    RaftLinks(Transport transport, Guard guard, Replica replica, TableMachine machine, SyncWait syncWait) {
+        this.syncWait = syncWait;
         this.transport = transport;
         this.guard = guard;
         this.replica = replica;
@@ -168,16 +172,16 @@ final class RaftLinks implements RaftServerRpc {
         if (isNewcomer) {
             setbacks.requireFew();
         }
-        CompletableFuture<byte[]> reply = new CatalogRequest.Raft(
+        boolean mayWaitForSync = kind == CatalogRequest.Raft.Kind.APPEND && !isNewcomer;
+        CompletableFuture<CatalogRequest.Raft.Reply> sent = new CatalogRequest.Raft(
                         transport.self(), own.ticket(), own.group(), kind, ticket, message.toByteArray())
-                .send(transport, peer, TIMEOUT)
-                .whenComplete((_, failure) -> {
-                    answers.put(name, failure == null);
-                    if (failure == null) {
-                        failingSinceNanos.remove(name);
-                    } else {
-                        failingSinceNanos.putIfAbsent(name, System.nanoTime());
-                    }
+                .send(transport, peer, mayWaitForSync ? syncWait.longest() : TIMEOUT);
+        // A member whose disk takes longer than this is shown as down, although the wait goes on.
+        var _ = sent.copy()
+                .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, failure) -> noteOutcome(name, failure == null));
+        CompletableFuture<byte[]> reply = sent.whenComplete((_, failure) -> {
+                    noteOutcome(name, failure == null);
                     if (isNewcomer) {
                         setbacks.note(failure);
                     }
@@ -188,7 +192,32 @@ final class RaftLinks implements RaftServerRpc {
                     freeBytes.put(name, answer.freeBytes());
                     return answer.message();
                 });
+        if (mayWaitForSync) {
+            syncWait.await(sent, () -> askIfAppending(peer, own.group()));
+        }
         return IOUtils.getFromFuture(reply, () -> "a call to " + name);
+    }
+
+    /** A member that is at work on the entries still follows, so Ratis must not step down for its silence. */
+    private CompletableFuture<Boolean> askIfAppending(Peer member, GroupId group) {
+        FollowerInfo follower = followers.get(RaftPeerId.valueOf(member.name()));
+        return new CatalogRequest.IsAppending(transport.self().name(), group)
+                .send(transport, member, TIMEOUT)
+                .thenApply(appending -> {
+                    if (appending && follower != null) {
+                        follower.updateLastRpcResponseTime();
+                    }
+                    return appending;
+                });
+    }
+
+    private void noteOutcome(String member, boolean answered) {
+        answers.put(member, answered);
+        if (answered) {
+            failingSinceNanos.remove(member);
+        } else {
+            failingSinceNanos.putIfAbsent(member, System.nanoTime());
+        }
     }
 
     @Override

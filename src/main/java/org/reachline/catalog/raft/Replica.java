@@ -90,7 +90,7 @@ public final class Replica implements AutoCloseable {
                 group, admission.members(), guard.floor().term(), guard.floor().log());
         machine = new TableMachine(copy, admission, this::fail);
         hangWatch = new HangWatch(tuning.diskPatience(), new DiskProbe(copy.folder())::start, System.nanoTime());
-        links = new RaftLinks(transport, guard, this, machine);
+        links = new RaftLinks(transport, guard, this, machine, new SyncWait(tuning));
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
         membership = new Membership(division, admission, this::last);
@@ -241,6 +241,10 @@ public final class Replica implements AutoCloseable {
     public CatalogRequest.Canvass.Reply answer(CatalogRequest.Canvass canvass) {
         return new CatalogRequest.Canvass.Reply(
                 leaderWatch.supports(canvass) && division.getInfo().isFollower(), guard.ticket());
+    }
+
+    public boolean answer(CatalogRequest.IsAppending question) {
+        return question.group().equals(group) && failure == null && gate.isAppendingFor(question.leader());
     }
 
     public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {

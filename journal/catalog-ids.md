@@ -30,13 +30,13 @@ Another 1,133 move a leftover copy to the leader. Without them an operator would
 - **A recovery draws an id** (`Lineage`), and names the ids that it replaces. That is a partial order. A node follows an id that replaces its own, so workers and returning members need no new file.
   It treats a rival as silent, and offers it no copy. Only a connection file with the rival's id, or a recovery that meets both, joins two catalogs.
 - **The id is in** the label of each copy, the list of members, every call that carries that list, the offers of leftovers, the connection file, and a header of each command's requests. A token's grant names the recovery's gap.
-  It is not in the handshake of a link: `catalog recover` must talk to nodes of several ids, and a node changes its id while it runs. So a worker may compute for a replaced catalog, which changes no result.
+  It is not in the handshake of a link: `catalog recover` must talk to nodes of several ids, and a node changes its id while it runs. A worker's request for a session [got it later](catalog-ids-review.md#the-id-on-links).
 - **Within one id, counters order everything.** A group's serial is one more than the founder has seen. A list of members is dated by the group, term and index at which it was issued.
   The first term of a group is still the date in seconds, which only spares the workers a wait.
 - **A cluster's first catalog has the empty id.** With an id from `cluster init`, the released way to change the secret would have needed another step, and earlier commands could not read new files.
 - **Copies of earlier releases start as their manuals say,** also if they were copied. An upgrade counts as a recovery that has yet to start.
 - **An import only inserts.** An open job takes the answer to its own submission. A cancellation or failure is kept beside it, and the job runs on.
-- **A revocation counts for its own catalog.** A token must name every revocation of its owner as an earlier one. Those of a copy that lacks one of our gaps are not imported, since it knew none of the tokens that still count.
+- **A revocation counts for its own catalog.** A token must name every revocation of its owner as an earlier one. Those of a copy that lacks one of our gaps are not imported, since it knew none of the tokens that still count. That was [too lax](catalog-ids-review.md#what-was-mended).
 - **Tokens expire by the date,** after 90 days by default. The uptime clock of the retention would go back with the disk that the expiry is there for.
 - **Folders must agree** in a change of secret or an upgrade from 0.3.0. A vote was right if one folder was foreign and wrong if two were, and the nodes cannot tell those cases apart.
 
@@ -72,7 +72,7 @@ One outdated folder in a change of secret now needs the operator. A job that was
 
 ## Tests whose expectation changed
 
-A model other than their author has yet to check these.
+A model other than their author has [checked these](catalog-ids-review.md#the-changed-tests).
 
 | Tests | Was | Is |
 |---|---|---|

@@ -288,7 +288,7 @@ class ForeignCopyTest {
             assertThatThrownBy(() -> group.admin().recover(List.of(), false))
                     .hasMessageContaining("different clusters");
             for (String name : holders) {
-                assertUntouched(group, name);
+                assertKeepsTheForeignCopy(group, name);
             }
 
             group.stop(holders);
@@ -331,9 +331,13 @@ class ForeignCopyTest {
         assertThat(group.get("job")).isEqualTo("kept");
         assertThat(group.get("foreign")).isEqualTo("absent");
         assertThat(group.member(group.leader()).members()).isEqualTo(group.peers());
-        CatalogFolder folder = new CatalogFolder(group.folder(holder));
         group.awaitNoLeftovers(group.except(holder));
         awaitTrue(() -> group.leftovers(holder).size() <= 1);
+        assertKeepsTheForeignCopy(group, holder);
+    }
+
+    private static void assertKeepsTheForeignCopy(TestGroup group, String holder) throws IOException {
+        CatalogFolder folder = new CatalogFolder(group.folder(holder));
         assertThat(Stream.concat(folder.current().stream(), folder.shelved().stream()))
                 .anySatisfy(copy ->
                         assertThat(copy.snapshots().read().get("foreign")).isPresent());

@@ -98,7 +98,8 @@ class FuzzTest {
             interpreter.firstEdges(interpreter.initial(), 20).forEach(edge -> interpreter.violated(edge.target()));
         } catch (ModelException e) {
             refused++;
-            assertThat(e).hasMessageStartingWith("main.tnces:");
+            // A mistake that shows inside a standard module names the instance's place at its end.
+            assertThat(e.getMessage()).containsPattern("^main\\.tnces:|^<standard>:.*\\(main\\.tnces:");
         } catch (NoVerdictException e) {
             assertThat(e.reason()).isEqualTo(NoVerdictException.Reason.TOKEN_OVERFLOW);
         }

@@ -30,10 +30,27 @@ import org.reachline.walk.WalkNets;
  * question is open.
  */
 public final class Ladder implements Decider {
+    private final Decider beforeLastPass;
+
+    public Ladder() {
+        this((_, _) -> {});
+    }
+
+    /** @param beforeLastPass runs once, whether or not that pass is needed. It may find a failure for less than the pass would spend. */
+    public Ladder(Decider beforeLastPass) {
+        this.beforeLastPass = beforeLastPass;
+    }
+
     @Override
     public void decide(Board board, Resources resources) {
-        if (!board.isDecided()) {
-            new Climb(board, resources).run();
+        Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, resources));
+        for (Effort effort : Effort.values()) {
+            if (effort == Effort.ALL) {
+                beforeLastPass.decide(board, resources);
+            }
+            if (!board.isDecided()) {
+                climb.get().pass(effort);
+            }
         }
     }
 
@@ -78,11 +95,7 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        void run() {
-            for (Effort effort : Effort.values()) {
-                if (board.isDecided()) {
-                    return;
-                }
+        void pass(Effort effort) {
                 doAll(IntStream.range(0, clusters.size())
                         .<Runnable>mapToObj(index -> () -> proveLemmas(index, effort))
                         .toList());
@@ -102,7 +115,6 @@ public final class Ladder implements Decider {
                     work.clear();
                 } while (!known.equals(winningEntries()) && !board.isDecided());
             }
-        }
 
         private void proveLemmas(int index, Effort effort) {
             ModeCluster cluster = clusters.get(index);

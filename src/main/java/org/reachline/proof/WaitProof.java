@@ -32,6 +32,11 @@ import org.reachline.proof.line.StationLine;
  * limits are tighter. Without a {@code within}, it is enough that every wait ends. Use once, on one thread.
  */
 final class WaitProof {
+    /** So many zones of a marking mostly give a wait's exact bound. */
+    private static final int ZONES_INSIDE = 16;
+
+    private static final int MORE_ZONES = 4;
+
     private final Board board;
     private final ModeCluster cluster;
     private final StationLine line;
@@ -71,8 +76,13 @@ final class WaitProof {
         }
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
         for (Rung rung : rungs) {
-            bound(rung, false);
-            bound(rung, true);
+            int zones = Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
+            bound(rung, zones, false);
+            bound(rung, zones, true);
+            // The later rungs keep many zones outside the waits too, which a large line cannot afford.
+            if (effort == Effort.ALL && rung.mostZones() == 1 && cluster.isWholeLine(rung)) {
+                bound(rung, MORE_ZONES * zones, false);
+            }
         }
         rungs.forEach(this::proveEnding);
     }
@@ -88,14 +98,14 @@ final class WaitProof {
     }
 
     /** Each round settles some of the properties, by a proof or by a real run that breaks it. */
-    private void bound(Rung rung, boolean lower) {
+    private void bound(Rung rung, int zonesInside, boolean lower) {
         IntPredicate lacks = lower ? this::lacksShortest : this::lacksEnd;
         List<Integer> left = open(lacks);
         for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, rung); ) {
             before = left.size();
             List<Integer> judged = left;
             Function<CoverBuilder, WaitQuery> query = builder ->
-                    new WaitQuery(sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones());
+                    new WaitQuery(sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones(), zonesInside);
             CoverBuilder builder = cluster.newCover(rung, reads);
             WaitQuery posed = query.apply(builder);
             cluster.ask(builder.build(), posed, rung).ifPresent(bound -> {

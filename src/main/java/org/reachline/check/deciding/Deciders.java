@@ -37,7 +37,7 @@ import org.reachline.walk.WalkDecider;
 public final class Deciders {
     /** The cheapest come first. */
     public static final List<Decider> STANDARD =
-            List.of(Deciders::passUnconnectedConfigurations, WalkDecider.FIRST, new Ladder(), WalkDecider.LONGER);
+            List.of(Deciders::passUnconnectedConfigurations, WalkDecider.FIRST, new Ladder(WalkDecider.LONGER));
 
     private static final String STORED = "the stored verdicts of a model";
 

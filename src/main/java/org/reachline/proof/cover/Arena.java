@@ -20,6 +20,9 @@ final class Arena {
     /** By place, the markings in which its clock has a bound. */
     final Map<Integer, BitSet> boundedIn = new HashMap<>();
 
+    /** By place, the markings in which no time passes once its clock is beyond some value. The run may still come there later. */
+    final Map<Integer, BitSet> stoppedBy = new HashMap<>();
+
     /** The sources of the taken edges into a marking are {@code sources[firstSource[marking]]} up to the next marking's first. */
     private final int[] firstSource;
 
@@ -66,11 +69,20 @@ final class Arena {
             }
             if (bounded) {
                 limited.set(marking);
-                boundedIn
-                        .computeIfAbsent(deadlines.places[row - 1], _ -> new BitSet())
-                        .set(marking);
+                add(boundedIn, deadlines.places[row - 1], marking);
+                add(stoppedBy, deadlines.places[row - 1], marking);
             }
         }
+        deadlines.dueForGood().forEach(due -> {
+            limited.set(marking);
+            if (due.length == 1) {
+                add(stoppedBy, deadlines.places[due[0] - 1], marking);
+            }
+        });
+    }
+
+    private static void add(Map<Integer, BitSet> byPlace, int place, int marking) {
+        byPlace.computeIfAbsent(place, _ -> new BitSet()).set(marking);
     }
 
     boolean isTaken(int edge) {

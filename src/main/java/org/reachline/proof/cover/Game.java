@@ -51,7 +51,7 @@ final class Game {
         arena.spread(won, won, this::winsByOneMove);
         for (boolean gaining = true; gaining && won.cardinality() < arena.reached.cardinality(); ) {
             gaining = false;
-            for (int place : arena.boundedIn.keySet()) {
+            for (int place : arena.stoppedBy.keySet()) {
                 BitSet forced = forcedOutBy(place);
                 if (!forced.isEmpty()) {
                     won.or(forced);
@@ -87,7 +87,7 @@ final class Game {
     /** Returns the largest set of further markings that a run stays in, without restarting a place's clock, until it wins. */
     private BitSet forcedOutBy(int place) {
         clock = place;
-        held = (BitSet) arena.boundedIn.getOrDefault(place, new BitSet()).clone();
+        held = (BitSet) arena.stoppedBy.getOrDefault(place, new BitSet()).clone();
         held.and(through);
         held.andNot(won);
         IntArrayList dropped = new IntArrayList();

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -123,6 +125,17 @@ final class MarkingClocks {
             OpenZones.raiseUpperBounds(zone, rows, row, caps[row]);
         }
         moments.accept(zone);
+    }
+
+    /** Returns the rows of each transition that is due from some moment on, however long the marking has lasted. */
+    Stream<int[]> dueForGood() {
+        return boxes.stream()
+                .filter(box -> startsIn(box).allMatch(at -> box[at + 2] == INFINITE))
+                .map(box -> startsIn(box).map(at -> box[at]).toArray());
+    }
+
+    private static IntStream startsIn(int[] box) {
+        return IntStream.iterate(0, at -> at < box.length, at -> at + 3);
     }
 
     boolean isEager(int row) {

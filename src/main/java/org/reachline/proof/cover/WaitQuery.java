@@ -12,14 +12,12 @@ import com.google.common.graph.MutableGraph;
  * @param shortest whether the bound is a lower one
  * @param limit the search ends without a proof once the bound is beyond this
  * @param zonesOutside the most zones of a marking while no wait is open
+ * @param zonesInside the same during a wait. One hull there loses how the wait's time relates to the other clocks.
  */
-public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside)
+public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zonesOutside, int zonesInside)
         implements CoverQuery<WaitQuery.TimeBound>, BreakableQuery {
     private static final int CLOSED = 0;
     private static final int OPEN = 1;
-
-    /** One hull in a wait loses how its time relates to the other clocks. A few zones keep enough of that. */
-    private static final int ZONES_INSIDE = 16;
 
     /** The time means nothing unless it is proved. A lower bound of {@link Long#MAX_VALUE} says that no response comes. */
     public record TimeBound(boolean proved, long time) {}
@@ -88,7 +86,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
         @Override
         public int mostZones(int tag) {
-            return tag == OPEN ? Math.max(ZONES_INSIDE, 4 * query.zonesOutside) : query.zonesOutside;
+            return tag == OPEN ? query.zonesInside : query.zonesOutside;
         }
     }
 

@@ -80,6 +80,7 @@ no edge of the part restarts, or where a fair transition surely can fire that no
 **No loop in no time.** Such a path ends up in one strongly connected part of the modes, and fires only transitions without a late window, which are put into one net for `TimeLockProof`.
 A station that a switch restarts is first taken to change at will, which bounds the transitions that can recur. If none of those can move it from its declared marking, then
 it either is restarted for ever and constant, or is not restarted at all. A switch that keeps nothing must not be able to open another in the same instant, round a loop. All this needs finitely many states, so it waits for the bounds.
+A switch is left out of such loops if its guard waits for a station that every switch into its source starts afresh, and that needs time to get there.
 
 ## live, AG EF, deadlocks and standstills
 
@@ -87,12 +88,25 @@ A path in a cover shows nothing. So a *prover* must win a game, and a win is a r
 
 1. It may take a sure option or a sure switch at once. It must win after each step that this can become.
 2. It may let the line run: no switch, no `anytime` step, each step when it is due. `TimeLockProof` shows that time diverges on such a run, unless an urgent switch may be open.
-   So the run leaves any set of markings in which one clock is bounded and does not restart. The prover must win after each step that leaves the set.
+   So the run leaves any set of markings in which one clock does not restart, and is bounded or makes a sure transition due for good. The prover must win after each step that leaves the set.
 3. Within a *group* it picks the step. Steps of a group start with transitions that have the same windows, so that they are due together. They have the same edges, outer and doubtful
    transitions, none of which stays out, and the same clock guard. So they differ only in exact transitions, and where one is real, all are.
 
 A step that an interface hides takes two games: the line forces an input, and after each such input the station alone forces the step. An exit to another cluster wins only once that cluster's entry has won, so two clusters cannot win by each other.
 A marking in which time is bounded has a real edge, which rules out a deadlock. If no urgent switch may be open there, something falls due, which is the goal for a standstill.
+
+In a mode with a planned end, a marking is also fine if each of its edges falls due or leads to a planned deadlock. That cover shows every `anytime` step.
+
+**A fair path exists** from every state if one can be built without a rare transition: fire the fair ones in turn, and else a step that falls due, or an urgent switch.
+So no edge may be both fair and rare, each rare step that falls due needs a rival in its group that is not rare, and the urgent switches must form no loop.
+
+## Failures
+
+A proof that fails has a run in its cover, which may not be real. The whole line is then searched exactly, but only along that run: its stations must show the same changes in the same order.
+The interpreter replays what that finds, and the walks' observers judge it. So a mistake in this search can lose a failure, but cannot invent one.
+
+`live` and `AG EF` are the exception, since no run shows that a goal is out of reach. They fail at a marking from which *no* path of the cover reaches the goal. The real run must end in a
+state that looks like that marking, and every reached marking that looks the same must be without such a path too.
 
 ## The store
 

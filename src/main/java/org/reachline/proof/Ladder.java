@@ -96,25 +96,24 @@ public final class Ladder implements Decider {
         }
 
         void pass(Effort effort) {
-                doAll(IntStream.range(0, clusters.size())
-                        .<Runnable>mapToObj(index -> () -> proveLemmas(index, effort))
-                        .toList());
-                safety.postUnenteredModes();
-                List<Runnable> work = new ArrayList<>();
-                for (WaitFamily family : WaitFamily.allOpen(board)) {
-                    (family.isLocal() ? clusters : List.of(ModeCluster.unionOf(clusters)))
-                            .forEach(cluster ->
-                                    work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
-                }
-                Map<PathGoal, BitSet> known;
-                do {
-                    known = winningEntries();
-                    Map<PathGoal, BitSet> goals = known;
-                    clusters.forEach(cluster -> work.add(new PathProofs(cluster, goals, time, effort)::prove));
-                    doAll(work);
-                    work.clear();
-                } while (!known.equals(winningEntries()) && !board.isDecided());
+            doAll(IntStream.range(0, clusters.size())
+                    .<Runnable>mapToObj(index -> () -> proveLemmas(index, effort))
+                    .toList());
+            safety.postUnenteredModes();
+            List<Runnable> work = new ArrayList<>();
+            for (WaitFamily family : WaitFamily.allOpen(board)) {
+                (family.isLocal() ? clusters : List.of(ModeCluster.unionOf(clusters)))
+                        .forEach(cluster -> work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
             }
+            Map<PathGoal, BitSet> known;
+            do {
+                known = winningEntries();
+                Map<PathGoal, BitSet> goals = known;
+                clusters.forEach(cluster -> work.add(new PathProofs(cluster, goals, time, effort)::prove));
+                doAll(work);
+                work.clear();
+            } while (!known.equals(winningEntries()) && !board.isDecided());
+        }
 
         private void proveLemmas(int index, Effort effort) {
             ModeCluster cluster = clusters.get(index);

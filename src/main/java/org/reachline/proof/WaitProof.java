@@ -104,8 +104,8 @@ final class WaitProof {
         for (int before = -1; !left.isEmpty() && left.size() != before && cluster.mayFit(WaitQuery.class, rung); ) {
             before = left.size();
             List<Integer> judged = left;
-            Function<CoverBuilder, WaitQuery> query = builder ->
-                    new WaitQuery(sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones(), zonesInside);
+            Function<CoverBuilder, WaitQuery> query = builder -> new WaitQuery(
+                    sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones(), zonesInside);
             CoverBuilder builder = cluster.newCover(rung, reads);
             WaitQuery posed = query.apply(builder);
             cluster.ask(builder.build(), posed, rung).ifPresent(bound -> {

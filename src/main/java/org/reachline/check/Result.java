@@ -54,44 +54,8 @@ public sealed interface Result {
         return Map.of();
     }
 
-    /** Returns the same result, labelled with those values. */
     default Result withConstants(Map<String, Integer> values) {
-        return switch (this) {
-            case Complete it ->
-                new Complete(
-                        it.model,
-                        it.job,
-                        it.states,
-                        it.edges,
-                        it.deadlock,
-                        it.configurations,
-                        it.properties,
-                        it.undecided,
-                        it.warnings,
-                        it.work,
-                        it.against,
-                        values,
-                        it.leftOut);
-            case Decided it ->
-                new Decided(
-                        it.model,
-                        it.job,
-                        it.deadlock,
-                        it.configurations,
-                        it.properties,
-                        it.undecided,
-                        it.warnings,
-                        it.unjudgedWarnings,
-                        it.work,
-                        it.error,
-                        it.against,
-                        values,
-                        it.leftOut);
-            case Stopped it -> new Stopped(it.model, it.job, it.counterexample, it.work, it.against, values);
-            case Unanswered it ->
-                new Unanswered(it.model, it.job, it.status, it.error, it.counterexamples, it.against, values);
-            case Pending it -> new Pending(it.model, it.job, it.status, it.progress, it.error, values);
-        };
+        return ResultLabels.withConstants(this, values);
     }
 
     /** A result that gives a verdict on each requirement, or lists it as undecided. */
@@ -109,9 +73,6 @@ public sealed interface Result {
         /** Is null unless the check was confined by {@code --only}. */
         @Nullable
         LeftOut leftOut();
-
-        /** Returns the same result, which says what it leaves out, and lacks the configurations in which nothing is judged. */
-        Judged leavingOut(LeftOut left);
 
         /** Returns the same result with other properties, other things undecided, and another comparison. */
         Judged with(List<PropertyResult> judged, List<Undecided> open, @Nullable RevisionComparison comparison);
@@ -145,11 +106,6 @@ public sealed interface Result {
         default List<PropertyResult> failedProperties() {
             return properties().stream().filter(property -> !property.holds()).toList();
         }
-    }
-
-    private static <T extends ConfigurationVerdict> List<T> judgedAmong(List<T> rows, LeftOut left) {
-        Set<String> unjudged = Set.copyOf(left.configurations());
-        return rows.stream().filter(row -> !unjudged.contains(row.name())).toList();
     }
 
     /**
@@ -253,25 +209,6 @@ public sealed interface Result {
                     against,
                     constants,
                     leftOut);
-        }
-
-        @Override
-        public Complete leavingOut(LeftOut left) {
-            List<ConfigurationResult> rows = judgedAmong(configurations, left);
-            return new Complete(
-                    model,
-                    job,
-                    states,
-                    edges,
-                    rows.stream().anyMatch(ConfigurationResult::hasDeadlock),
-                    rows,
-                    properties,
-                    undecided,
-                    warnings,
-                    work,
-                    against,
-                    constants,
-                    left);
         }
 
         /** Returns the same result, which says that the graph it was to keep is missing. */
@@ -396,25 +333,6 @@ public sealed interface Result {
                     comparison,
                     constants,
                     leftOut);
-        }
-
-        @Override
-        public Decided leavingOut(LeftOut left) {
-            List<DecidedConfiguration> rows = judgedAmong(configurations, left);
-            return new Decided(
-                    model,
-                    job,
-                    anyDeadlock(rows),
-                    rows,
-                    properties,
-                    undecided,
-                    warnings,
-                    unjudgedWarnings,
-                    work,
-                    error,
-                    against,
-                    constants,
-                    left);
         }
 
         public Decided withConfigurations(List<DecidedConfiguration> others) {

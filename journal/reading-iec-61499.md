@@ -51,3 +51,18 @@ They belong to others, so the project's tests use files of their own.
 - **796 different files of 4diac's examples** were read with 23 library types: 567 are taken, and none crashes the reader. 151 are service blocks, 29 need a range, and 27 lack a type. This found `TIME_IN_MS_TO_LINT`, `ROL` and `MUX` missing, which were then added.
 - **19 public blocks:** the 13 that should be read have the expected findings and the same transitions never taken (for ten, the tuples of ECC states were counted too, and are equal), and the 6 others are refused for the expected reason.
   One expectation was the converter's own limit: `EC_Pump` was to ask for a range, but its counter is a USINT, and all its 256 values are now checked.
+
+## Time
+
+The aim was 3 s beyond start-up, or half the converter's time. These are single runs on one thread of a very busy machine, without the 0.9 s of a trivial check.
+
+| File | Seconds | The converter's net, on 0.6.0 and another day |
+|---|---|---|
+| `SRSection` | 0.8 | 2.4 |
+| `AnlagenSequenz_06` | 1.0 | 2.2 |
+| `RequestQueueManager` | 3.7 | 12 |
+| `Uebung_093_AX` | **6.2** | 1.8 |
+
+The miss is not the reader's: the converter's own net now takes 7.5 s, against 2.0 s on 0.6.0. Composition spends that on counting 29 million edges before it gives up. `--method zones` takes 1.6 s.
+
+In `RequestQueueManager`, composition looked for a fired driver by scanning lists of a thousand. With hashing that fell from 126 to 27 samples of a profile, and the composition now ends in place of being given up.

@@ -232,8 +232,8 @@ class BlockExecutionTest {
     void manyIndependentBlocksAreReadWithoutTheirProduct() throws IOException {
         new BlockXml("Toggle")
                 .in("NDT")
-                .vars("Internal", "Q BOOL")
-                .on("NDT", "Q := NOT Q;")
+                .vars("Internal", "A INT 1", "B INT 2", "C INT")
+                .on("NDT[A > 0]", "C := B; B := A; A := C; C := B;")
                 .write(folder, "fbt");
         BlockXml top = new BlockXml("Top");
         for (int number = 0; number < 30; number++) {

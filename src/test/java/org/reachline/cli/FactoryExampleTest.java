@@ -1,9 +1,11 @@
 package org.reachline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -48,8 +52,15 @@ final class FactoryExampleTest {
         assertThat(CommandRun.of(arguments.toArray()).expect(0).out())
                 .contains("1,133,164 states, 4,037,054 edges")
                 .containsPattern("Line\\[Red,LowAir,NoCut] +133,594 +503,324")
-                .containsPattern("fed in Line\\[Red,FullAir,AllIn] +holds +376")
-                .containsPattern("oven\\[1].cycle in Line\\[White,LowAir,NoCut] +holds +143")
+                .containsPattern("fed in 8 configurations +holds +376")
                 .doesNotContain("never fires");
+        arguments.add("--json");
+        Result.Judged result = (Result.Judged)
+                CommandRun.of(arguments.toArray()).expect(0).results().getFirst();
+        assertThat(result.properties())
+                .extracting(PropertyResult::title, PropertyResult::holds, PropertyResult::value)
+                .contains(
+                        tuple("fed in Line[Red,FullAir,AllIn]", true, BigInteger.valueOf(376)),
+                        tuple("oven[1].cycle in Line[White,LowAir,NoCut]", true, BigInteger.valueOf(143)));
     }
 }

@@ -248,11 +248,17 @@ final class OwnedSets implements ExploredSets {
     @Override
     public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit, boolean brief) {
         OwnedStays found = new OwnedStays(within, ends, moves, true, limit, brief);
-        if (numbers(new SetOrder.Uncovered(within, found.stays), Math::max)[0] == 0) {
+        // Times stop growing at the longest stay, so a search round a long cycle can end before it has noticed its limit.
+        if (numbers(new SetOrder.Uncovered(within, found.stays), Math::max)[0] == 0
+                && !(hasCutTimes() && found.longest(within) == Stays.TOO_LONG)) {
             return found;
         }
         found.close();
         return null;
+    }
+
+    private boolean hasCutTimes() {
+        return numbers(new SetOrder.CutTimes(), Math::max)[0] > 0;
     }
 
     private final class OwnedStays implements LongestStays {
@@ -267,7 +273,7 @@ final class OwnedSets implements ExploredSets {
         @Override
         public long longest(int subset) {
             long time = numbers(new SetOrder.Longest(stays, subset), Math::max)[0];
-            return time == LONGEST_STAY && numbers(new SetOrder.CutTimes(), Math::max)[0] > 0 ? TOO_LONG : time;
+            return time == LONGEST_STAY && hasCutTimes() ? TOO_LONG : time;
         }
 
         @Override

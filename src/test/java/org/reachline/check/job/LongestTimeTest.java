@@ -29,6 +29,31 @@ class LongestTimeTest {
         }
     }
 
+    /** Three turns of the cycle take longer than can be measured. Both properties are judged from the same searches. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ZONES", "DIAGRAMS"})
+    void aCycleOfLongTimersIsNotTakenForAWaitThatEnds(CheckOptions.Method method, @TempDir Path data) {
+        String text = """
+                module Oven { place idle = 1, hot, done
+                  transition start : idle[1, inf] -> hot
+                  transition again : hot[1500000000, 1500000000] -> hot
+                  transition finish : hot[1500000000, 1500000000] -> done
+                  property soon : start leads to finish within 2000000000
+                  property ends : start leads to finish }
+                configuration Line { instance o : Oven }  allow deadlock in Line
+                """;
+        CheckOptions options = new CheckOptions(false, method, 0, Long.MAX_VALUE, false, 5_000);
+        try (LocalChecker checker = new LocalChecker(data, 1, 1 << 28)) {
+            Result result = checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
+                    .result()
+                    .join();
+
+            assertThat(((Result.Complete) result).failedProperties())
+                    .extracting(PropertyResult::name)
+                    .containsExactly("o.soon", "o.ends");
+        }
+    }
+
     private static void check(long seed, LocalChecker checker) {
         SplittableRandom random = new SplittableRandom(seed);
         int end = random.nextInt(3, 7);

@@ -38,11 +38,11 @@ final class ExtremeModelsTest {
         Supplier<String> oven = () -> ExtremeModels.oven(random.nextInt(1 << 29, 1 << 30), random.nextInt(300));
         Supplier<String> sensors = () -> ExtremeModels.sensors(random.nextInt(36, 60));
         return Stream.of(
-                failing("explore", oven.get(), "oven.working leads to oven.done within 1000", 2),
+                failing("diagrams", oven.get(), "oven.working leads to oven.done within 1000", 2),
                 failing("auto", oven.get(), "oven.working leads to oven.done within 1000", 2),
-                failing("explore", oven.get(), "AX AX oven.idle", 2),
-                failing("explore", oven.get() + "allow no_standstill", "AG AF (oven.idle and oven.done)", 3),
-                failing("explore", TWO_TIMERS, "AX not (oven.cooling and EX oven.over and EX oven.done)", 2),
+                failing("diagrams", oven.get(), "AX AX oven.idle", 2),
+                failing("diagrams", oven.get() + "allow no_standstill", "AG AF (oven.idle and oven.done)", 3),
+                failing("diagrams", TWO_TIMERS, "AX not (oven.cooling and EX oven.over and EX oven.done)", 2),
                 failing("compose", sensors.get(), "live door", 0),
                 failing("compose", sensors.get(), "AG not gate.stuck", 3),
                 failing("compose", sensors.get(), "gate.open leads to gate.stuck within 2", 3),
@@ -50,7 +50,11 @@ final class ExtremeModelsTest {
                 failing("compose", sensors.get() + "firing concurrent", "AX AX AX gate.open", 3),
                 failing("auto", ExtremeModels.configurations(2_000), "AG not in C2000", 2_000),
                 failing("auto", sensors.get(), "AG not gate.stuck", 3),
-                failing("explore", ExtremeModels.timedBroadcast(2_000), "AG v7.a", 1));
+                failing("explore", ExtremeModels.timedBroadcast(2_000), "AG v7.a", 1),
+                failing("zones", oven.get(), "oven.working leads to oven.done within 1000", 2),
+                failing("zones", oven.get(), "AX AX oven.idle", 2),
+                failing("zones", oven.get() + "allow no_standstill", "AG AF (oven.idle and oven.done)", 3),
+                failing("zones", TWO_TIMERS, "AX not (oven.cooling and EX oven.over and EX oven.done)", 2));
     }
 
     private static Arguments failing(String method, String model, String property, int fewestEntries) {

@@ -21,6 +21,7 @@ import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.memory.MemoryPool;
@@ -248,7 +249,7 @@ final class LongCyclesTest {
 
         assertThat(assertRightByAllMethods(task))
                 .filteredOn(verdict -> !verdict.holds())
-                .hasSize(6)
+                .hasSize(8)
                 .allSatisfy(verdict -> assertThat(verdict.trace().moves()).hasSizeBetween(1, 100));
     }
 
@@ -286,13 +287,16 @@ final class LongCyclesTest {
                             .compose(task, _ -> {})
                             .outcome()
                             .verdicts(),
-                    explorer.start(bytes, CheckOptions.DEFAULT, 2)
-                            .outcome()
-                            .join()
-                            .verdicts());
+                    explore(explorer, bytes, Method.DIAGRAMS),
+                    explore(explorer, bytes, Method.ZONES));
             all.forEach(verdicts -> PlainVerdicts.assertRight(task, verdicts));
             return all.stream().flatMap(List::stream).toList();
         }
+    }
+
+    private static List<Verdict> explore(LocalExplorer explorer, byte[] task, Method method) {
+        CheckOptions options = new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000);
+        return explorer.start(task, options, 2).outcome().join().verdicts();
     }
 
     private static ReachableSets listed(Task task) {

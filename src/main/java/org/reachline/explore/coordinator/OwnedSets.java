@@ -248,7 +248,8 @@ final class OwnedSets implements ExploredSets {
     @Override
     public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit, boolean brief) {
         OwnedStays found = new OwnedStays(within, ends, moves, true, limit, brief);
-        // Times stop growing at the longest stay, so a search round a long cycle can end before it has noticed its limit.
+        // Times stop growing at the longest stay, so a search round a long cycle can end before it has noticed its
+        // limit.
         if (numbers(new SetOrder.Uncovered(within, found.stays), Math::max)[0] == 0
                 && !(hasCutTimes() && found.longest(within) == Stays.TOO_LONG)) {
             return found;

@@ -18,6 +18,7 @@ import org.reachline.check.Result;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.testing.ExtremePair;
 import org.reachline.testing.ExtremePair.Way;
 import org.reachline.testing.KnownIssue;
@@ -110,16 +111,21 @@ final class PropertiesOnDiskTest {
                 .containsExactlyInAnyOrder("no_time_lock", "stops", "few", "overflows");
     }
 
-    /** Both models have the same states. The first is judged in half of this memory, and the second not in twice as much. */
+    /** Both models have the same states. With diagrams, the first is judged in half of this memory, and the second not in twice as much. */
     @Test
     @KnownIssue(
             because = "a long wait takes more memory with each switch that can come meanwhile",
             failsWith = "[what 300 switches leave undecided]")
     void aLongWaitNeedsLittleMoreMemoryForManySwitches() {
-        assertThat(checkLongWaitBeside(1).undecided()).isEmpty();
-        assertThat(checkLongWaitBeside(300).undecided())
+        assertThat(checkLongWaitBeside(1, Method.DIAGRAMS).undecided()).isEmpty();
+        assertThat(checkLongWaitBeside(300, Method.DIAGRAMS).undecided())
                 .as("what 300 switches leave undecided")
                 .isEmpty();
+    }
+
+    @Test
+    void withZonesALongWaitBesideManySwitchesFits() {
+        assertThat(checkLongWaitBeside(300, Method.ZONES).undecided()).isEmpty();
     }
 
     /** By its form the last property is the dearest, so it is judged after the long wait. */
@@ -127,6 +133,7 @@ final class PropertiesOnDiskTest {
     void aPropertyIsJudgedThoughAnEarlierOneFitsNowhere() {
         Result.Complete result = check(
                 8 << 20,
+                Method.DIAGRAMS,
                 new ExtremePair(Way.SWITCHES, 300, Way.TIMER, 40).text(0)
                         + "\nproperty small : AF AF AF AF AF (clock.a or clock.b)");
 
@@ -134,8 +141,8 @@ final class PropertiesOnDiskTest {
         assertThat(result.properties()).anyMatch(property -> property.name().equals("small") && property.holds());
     }
 
-    private Result.Complete checkLongWaitBeside(int switches) {
-        return check(8 << 20, new ExtremePair(Way.SWITCHES, switches, Way.TIMER, 40).text(0));
+    private Result.Complete checkLongWaitBeside(int switches, Method method) {
+        return check(8 << 20, method, new ExtremePair(Way.SWITCHES, switches, Way.TIMER, 40).text(0));
     }
 
     private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {
@@ -163,7 +170,11 @@ final class PropertiesOnDiskTest {
     }
 
     private Result.Complete check(long memoryBytes, String text) {
-        CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+        return check(memoryBytes, Method.EXPLORE, text);
+    }
+
+    private Result.Complete check(long memoryBytes, Method method, String text) {
+        CheckOptions exploring = new CheckOptions(false, method, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalChecker checker = new LocalChecker(data, 1, memoryBytes)) {
             return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
                     .result()

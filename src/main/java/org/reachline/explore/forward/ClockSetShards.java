@@ -152,9 +152,13 @@ final class ClockSetShards implements MemoryShards {
         } else {
             store.frontier.goOnAlone();
         }
+        boolean regrouped = map.hasFreeOwners() != store.grouping.isByHomes();
         router.assign(map, self);
         BitSet gained = map.shardsOf(self);
-        gained.andNot(owned);
+        // Under another function, the same numbers have had other markings.
+        if (!regrouped) {
+            gained.andNot(owned);
+        }
         gained.stream().map(ShardFunction::groupOf).forEach(store.changes::noteGroup);
         owned = map.shardsOf(self);
         int[] owners =

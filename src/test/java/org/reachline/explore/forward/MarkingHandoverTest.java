@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.ShardRepair;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
@@ -84,6 +85,39 @@ class MarkingHandoverTest {
         assertThat(divided).noneMatch(owner -> owner.countSome().isPresent());
         assertThat(shareOf(whole)).isEqualTo(EXPECTED);
         assertThat(shareOf(divided)).isEqualTo(EXPECTED);
+    }
+
+    /** Each owner keeps the numbers of its shards throughout, while the markings in them change hands twice. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aRepairFiresAgainWhatOtherOwnersHaveVisitedUnderAnotherShardFunction(long seed) {
+        ShardMap map = deal(new SplittableRandom(seed), 0);
+        List<Shards> owners = new ArrayList<>(newOwners(LOOP_SPACE, map));
+        owners.getFirst().addEntries();
+        deliverAll(owners);
+        takeTurn(owners);
+        List<byte[]> checkpoint = new ArrayList<>();
+        for (Shards owner : owners) {
+            ((ShardRepair) owner).noteCheckpoint();
+            owner.snapshot().forEachRemaining(checkpoint::add);
+        }
+        move(owners, new ShardMap(ShardMap.functionForFreeOwners(), map.owners()));
+        while (takeTurn(owners)) {}
+        move(owners, map);
+
+        owners.set(0, newOwners(LOOP_SPACE, map).getFirst());
+        move(owners, map);
+        List<ShardRepair> repairs = owners.stream().map(ShardRepair.class::cast).toList();
+        repairs.forEach(owner -> owner.beginRepair(map.shardsOf(0)));
+        checkpoint.forEach(repairs.getFirst()::restoreLost);
+        repairs.forEach(owner -> owner.refire(1));
+        for (Shards owner : owners) {
+            while (owner.settle()) {}
+        }
+        deliverAll(owners);
+        while (takeTurn(owners)) {}
+
+        assertThat(shareOf(owners)).isEqualTo(EXPECTED);
     }
 
     /** A group that arrives with its sums is not gone through at the end, where these are found. */

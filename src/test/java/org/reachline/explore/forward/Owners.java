@@ -29,6 +29,9 @@ final class Owners {
             }
         }
         deliveries.forEach(Runnable::run);
+        if (owners.stream().anyMatch(Shards::hasOutgoing)) {
+            deliverAll(owners);
+        }
     }
 
     /** Returns the sum over all owners and configurations. */

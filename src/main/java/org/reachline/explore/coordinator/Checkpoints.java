@@ -167,7 +167,7 @@ final class Checkpoints {
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
         draft = new Draft(
-                id, manifest.withIndex(SnapshotIndex.of(id, assignment)), owners, new ArrayList<>(), new ArrayList<>());
+                id, manifest.savedBy(id, assignment), owners, new ArrayList<>(), new ArrayList<>());
         return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners), CheckpointLog.KEPT - 1));
     }
 

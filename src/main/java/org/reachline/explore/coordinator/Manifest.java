@@ -1,7 +1,10 @@
 package org.reachline.explore.coordinator;
 
 import com.github.luben.zstd.Zstd;
+import java.util.Arrays;
 import java.util.List;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.shard.Sample;
@@ -79,8 +82,11 @@ record Manifest(
         return with(stored, storedWeights, index);
     }
 
-    Manifest withIndex(SnapshotIndex known) {
-        return with(ranges, weights, known);
+    /** Adds an index, unless the owners number their shards by another function than this one, as they do on disk. */
+    Manifest savedBy(CheckpointId checkpoint, WaveOrder.Assign assignment) {
+        return Arrays.equals(shardFunction, assignment.map().function())
+                ? with(ranges, weights, SnapshotIndex.of(checkpoint, assignment))
+                : this;
     }
 
     private Manifest with(List<FileRange> stored, List<Sample> storedWeights, SnapshotIndex known) {

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.ShardMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
@@ -34,5 +38,23 @@ class ManifestTest {
         assertThat(ranges).hasSize(800);
         assertThat(bytes.length).isLessThan(32 << 10);
         assertThat(Manifest.read(bytes).files()).isEqualTo(files);
+    }
+
+    @Test
+    void aRepairSkipsAnOwnersFilesOnlyIfThatNumberedItsShardsAlike() {
+        Peer node = new Peer("node", "10.0.1.1", 7400, "machine");
+        List<SearchParty> owners = List.of(new SearchParty(0, node), new SearchParty(1, node));
+        CheckpointId checkpoint = new CheckpointId(1, 1);
+        List<FileRange> files = new ArrayList<>();
+        FileRange.append(files, checkpoint.snapshotPrefix(0), List.of(node));
+        ShardMap inMemory = ShardMap.even(new byte[0], 2);
+        ShardMap onDisk = ShardMap.even(new byte[] {7, 7}, 2);
+        Function<ShardMap, Boolean> isRead = saving -> Manifest.empty(new byte[0])
+                .savedBy(checkpoint, new WaveOrder.Assign(1, owners, saving))
+                .index()
+                .mayHold(files.getFirst(), inMemory.shardsOf(1));
+
+        assertThat(isRead.apply(inMemory)).isFalse();
+        assertThat(isRead.apply(onDisk)).isTrue();
     }
 }

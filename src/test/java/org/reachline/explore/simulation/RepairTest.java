@@ -282,6 +282,42 @@ class RepairTest {
                         Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
     }
 
+    /** Owners on disk divide the states by another function, so the same numbers name other shards there. */
+    @Test
+    void aCheckpointThatWasSavedOnDiskGivesTheLostShardsAllTheirStates() {
+        Set<Coverage.Feature> reached = new HashSet<>();
+        assertMostResume(seed -> {
+            Search search = new Search(Kind.SETS, seed, Duration.ofSeconds(1));
+            SearchSimulation world = search.world;
+            SmallSpace roomy = world.space;
+            world.space = roomy.demanding(8 * SimulatedSearchNode.MEMORY_BYTES / search.states);
+            world.lastResort = true;
+            search.attempt = world.startCalmly(search.group, List.of());
+            search.runUntil(() -> world.coverage.reached.contains(Coverage.Feature.DIVIDED_SPILLED_GROUP));
+            int commits = world.catalog.commits();
+            if (search.runUntil(() -> world.catalog.commits() > commits + 1)) {
+                world.space = roomy;
+                world.checkpointMillis = Duration.ofDays(1).toMillis();
+                world.coverage.reached.clear();
+                search.attempt = world.startCalmly(search.group, List.of());
+                search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+                search.group.add(world.peers.getLast());
+                search.attempt.resize(search.group.stream()
+                        .map(peer -> new Assignment.Member(peer, 1))
+                        .toList());
+                if (search.runUntil(() -> world.coverage.reached.contains(Coverage.Feature.GREW))
+                        && search.runFor(10_000)) {
+                    search.group.remove(1);
+                    search.goOn();
+                }
+            }
+            boolean resumed = search.finish();
+            reached.addAll(world.coverage.reached);
+            return resumed;
+        });
+        assertThat(reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
+    }
+
     @ParameterizedTest
     @EnumSource
     void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {

@@ -89,6 +89,10 @@ record SmallSpace(
         return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.of(first));
     }
 
+    SmallSpace demanding(long bytesForEachState) {
+        return new SmallSpace(real, markingsPerOwner, bytesForEachState, inRounds, scouts, firstOfWords);
+    }
+
     SmallSpace around(StateSpace other) {
         return new SmallSpace(other, markingsPerOwner, bytesPerState, inRounds, scouts);
     }

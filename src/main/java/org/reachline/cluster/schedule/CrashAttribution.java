@@ -56,7 +56,7 @@ final class CrashAttribution {
 
     private final List<NodeLoss> losses = new ArrayList<>();
 
-    /** Those of them that have hit other jobs too, or a group, which the faults of all its nodes hit. */
+    /** Those of them that have hit other jobs too, an idle driver, or a group, which the faults of all its nodes hit. */
     private final Set<NodeLoss> shared = new HashSet<>();
 
     /** All losses with the excused ones, which speak against their nodes though not against the work. */
@@ -87,7 +87,7 @@ final class CrashAttribution {
 
     private record Shunning(long sinceMillis, long untilMillis) {}
 
-    /** Records the loss of a node on which the work had run for so long, and on no other if {@code alone}. */
+    /** Records the loss of a node on which the work had run for so long, and was at work on it and on no other if {@code alone}. */
     void blame(NodeLoss loss, long ageMillis, boolean alone) {
         oldestLostMillis = Math.max(oldestLostMillis, ageMillis);
         if (loss.stopped()) {

@@ -57,6 +57,9 @@ final class Drivers {
     /** A driver that has only waited for this long is not what has ended its node. */
     private static final long BLAMELESS_MILLIS = 180_000;
 
+    /** One that has waited for this long was idle well before its node fell silent, so the loss says as little of it as one that hits many jobs. */
+    private static final long IDLE_MILLIS = 15_000;
+
     /** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
     private static final long RETRY_ALONE_MILLIS = 3_000;
 
@@ -325,7 +328,9 @@ final class Drivers {
     void lose(WorkerHost host, NodeLoss loss) {
         for (ScheduledJob job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);
-            job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, true);
+            boolean waited =
+                    !job.awaited.isEmpty() && !job.hasNews && loss.atMillis() - job.activeAtMillis > IDLE_MILLIS;
+            job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, !waited || loss.failed());
             // Tasks that are under way may yet bring it further.
             if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(task -> task.confirmed)) {
                 ledger.abandon(

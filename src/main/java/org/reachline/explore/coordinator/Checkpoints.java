@@ -166,8 +166,7 @@ final class Checkpoints {
         announced = false;
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
-        draft = new Draft(
-                id, manifest.savedBy(id, assignment), owners, new ArrayList<>(), new ArrayList<>());
+        draft = new Draft(id, manifest.savedBy(id, assignment), owners, new ArrayList<>(), new ArrayList<>());
         return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners), CheckpointLog.KEPT - 1));
     }
 

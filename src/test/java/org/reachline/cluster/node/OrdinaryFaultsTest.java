@@ -282,6 +282,27 @@ class OrdinaryFaultsTest {
     }
 
     @Test
+    void aDriverThatOnlyWaitedOnTwoKilledWorkersIsNotKeptFromTheMembers() {
+        Simulation cluster = Simulation.settled(1);
+        List<SimulatedNode> workers = IntStream.of(1, 2)
+                .mapToObj(id -> cluster.addNode(new Peer("worker-" + id, "host", id, "machine-" + id), 4))
+                .toList();
+        cluster.time.pass(3_000);
+        cluster.submit("ann", options(0, 0), List.of(SimulatedTask.of(0, 1e9).forecast(1)));
+        for (int loss = 0; loss < workers.size(); loss++) {
+            cluster.time.pass(20_000);
+            assertThat(workers.stream()
+                            .filter(node -> node.drives > 0 && node.life().alive()))
+                    .singleElement()
+                    .satisfies(SimulatedNode::kill);
+        }
+
+        cluster.time.pass(2_000);
+
+        assertThat(cluster.members).anyMatch(member -> cluster.node(member).drives > 0);
+    }
+
+    @Test
     void anAttemptIsToldForHowLongTheHoldersOfItsCheckpointHaveBeenAway() {
         Simulation cluster = Simulation.settled(6);
         submitWide(cluster, 0);

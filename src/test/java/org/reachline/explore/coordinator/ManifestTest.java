@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.reachline.explore.message.SearchParty;
-import org.reachline.explore.message.WaveOrder;
-import org.reachline.explore.shard.ShardMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.transport.Peer;
 
 class ManifestTest {

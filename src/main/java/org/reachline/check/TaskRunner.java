@@ -2,6 +2,7 @@ package org.reachline.check;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
@@ -30,6 +31,16 @@ public interface TaskRunner {
      */
     default TaskRun decide(ParsedModel model, CheckOptions options) {
         throw new UnsupportedOperationException("it has no deciders");
+    }
+
+    /** Gives what the store has of the deciders' work on a model, and starts none. */
+    default CompletableFuture<Optional<Answer>> storedDecisions(ParsedModel model, CheckOptions options) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Has later checks of a model do without its deciders, since one of their proofs was wrong. Completes once that is stored. */
+    default CompletableFuture<Void> distrustProofs(ParsedModel model) {
+        return CompletableFuture.completedFuture(null);
     }
 
     /**

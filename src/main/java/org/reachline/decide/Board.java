@@ -310,7 +310,8 @@ public final class Board {
         }
     }
 
-    synchronized void distrustProofs() {
+    /** Drops all proofs, and takes no more. */
+    public synchronized void distrustProofs() {
         contradicted = true;
         rulings.values().removeIf(Ruling.Passed.class::isInstance);
         neverFiring.forEach(BitSet::clear);

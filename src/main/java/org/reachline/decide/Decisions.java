@@ -66,6 +66,13 @@ public record Decisions(
         });
     }
 
+    /** Returns those that decide nothing, and make a board trust no proof. */
+    public static Decisions distrusting(ModelQuestions questions) {
+        Board board = new Board(questions);
+        board.distrustProofs();
+        return of(board);
+    }
+
     private static void dropLongestFailures(Map<Integer, Ruling> rulings) {
         List<Integer> shortestFirst = rulings.keySet().stream()
                 .sorted(Comparator.comparingInt(index -> movesOf(rulings.get(index))))

@@ -23,6 +23,7 @@ import org.reachline.decide.Resources;
 import org.reachline.decide.Ruling;
 import org.reachline.explore.Assignment;
 import org.reachline.model.Model;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.memory.JobBudget;
@@ -41,6 +42,11 @@ public final class Deciders {
 
     private static final String STORED = "the stored verdicts of a model";
 
+    /** The kinds of stored value. */
+    private static final String DECISIONS = "decisions";
+
+    private static final String CONTRADICTION = "contradicted decisions";
+
     private final List<Decider> inOrder;
     private final Store store;
     private final MemoryPool memory;
@@ -51,35 +57,54 @@ public final class Deciders {
         this.memory = memory;
     }
 
-    /** Returns all that the deciders have found of the same {@link ModelBytes model} before, if they ran to their ends. May block. */
-    public Optional<Answer> stored(byte[] model, CheckOptions options) {
-        return options.reuse()
-                ? OptionalWork.attempt(
-                        STORED,
-                        () -> store.get(keyOf(model))
-                                .map(value -> Answer.of(Cbor.read(value, Decisions.class), Source.STORED)))
-                : Optional.empty();
+    /**
+     * Returns all that the deciders have found of the same model before, wherever its files stood, if they ran to their ends. Of a model
+     * whose proofs are {@link #distrustProofs distrusted} it returns only that. May block.
+     */
+    public Optional<Answer> stored(ParsedModel model, CheckOptions options) {
+        return options.reuse() ? stored(model, ModelBytes.withoutLocations(model)) : Optional.empty();
     }
 
-    /** Starts on a model, on a thread of the executor. It uses the threads of its group's first member. */
+    private Optional<Answer> stored(ParsedModel model, byte[] identity) {
+        return OptionalWork.attempt(
+                STORED,
+                () -> store.get(keyOf(CONTRADICTION, identity))
+                        .map(_ -> Decisions.distrusting(new ModelQuestions(model)))
+                        .or(() -> store.get(keyOf(DECISIONS, identity)).map(value -> Cbor.read(value, Decisions.class)))
+                        .map(decisions -> Answer.of(decisions, Source.STORED)));
+    }
+
+    /** Notes that a proof of this model was wrong. Later checks count it, since the deciders would give that proof again. May block. */
+    public void distrustProofs(ParsedModel model) {
+        var _ = OptionalWork.run(
+                STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.withoutLocations(model)), new byte[0]));
+    }
+
+    /** Starts on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member. */
     public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
         DecidingRun run = new DecidingRun(inOrder, options.reuse() ? store : Store.NONE, memory, members);
-        threads.execute(() -> run.complete(() -> stored(model, options)
-                .orElseGet(() -> JobBudget.ofTask(model).call(() -> decide(model, options, run)))));
+        threads.execute(() ->
+                run.complete(() -> JobBudget.ofTask(model).call(() -> answer(ModelBytes.read(model), options, run))));
         return run;
     }
 
-    private Answer decide(byte[] model, CheckOptions options, DecidingRun run) {
-        Decisions found = run.decide(new ModelQuestions(ModelBytes.read(model)));
-        if (options.reuse() && run.isWhole()) {
-            var _ = OptionalWork.run(STORED, () -> store.put(keyOf(model), Cbor.write(found)));
+    private Answer answer(ParsedModel model, CheckOptions options, DecidingRun run) {
+        if (!options.reuse()) {
+            return Answer.of(run.decide(new ModelQuestions(model)), Source.PROVED);
         }
-        return Answer.of(found, Source.PROVED);
+        byte[] identity = ModelBytes.withoutLocations(model);
+        return stored(model, identity).orElseGet(() -> {
+            Decisions found = run.decide(new ModelQuestions(model));
+            if (run.isWhole()) {
+                var _ = OptionalWork.run(STORED, () -> store.put(keyOf(DECISIONS, identity), Cbor.write(found)));
+            }
+            return Answer.of(found, Source.PROVED);
+        });
     }
 
     /** Another build may read the bytes otherwise, decide more, or have mended a wrong proof. */
-    private static byte[] keyOf(byte[] model) {
-        return Bytes.concat(("decisions of " + Release.version() + "\n").getBytes(UTF_8), model);
+    private static byte[] keyOf(String kind, byte[] identity) {
+        return Bytes.concat((kind + " of " + Release.version() + "\n").getBytes(UTF_8), identity);
     }
 
     private static void passUnconnectedConfigurations(Board board, Resources unused) {

@@ -80,7 +80,8 @@ final class DecidingRun implements TaskRun {
 
     /**
      * A decider that fails costs only what it would have found. A lack of memory is thrown once the others have had their turns, if
-     * anything is still open, since the scheduler may find more room.
+     * anything is still open, since the scheduler may find more room. That includes a lack which a decider has passed over, lest
+     * the store keep what a crowded node could decide as all that can be decided.
      */
     Decisions decide(ModelQuestions questions) {
         Board posted = new Board(questions, () -> changed.set(true));
@@ -93,6 +94,7 @@ final class DecidingRun implements TaskRun {
             try (MemoryAccount own = new MemoryAccount(pool)) {
                 memory = own;
                 decider.decide(posted, new Resources(() -> cores, own, store));
+                shortage = own.familyRefusal().map(Throwable.class::cast).orElse(shortage);
             } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
                 Interruption.poll();
                 Defects.note("a decider", failure);
@@ -129,7 +131,7 @@ final class DecidingRun implements TaskRun {
                 Progress.Phase.DECIDING,
                 TimeUnit.NANOSECONDS.toMillis(heldCoreNanos),
                 MOST_USEFUL_CORES,
-                Math.min(memory.heldBytes(), pool.limitBytes() / 2));
+                Math.min(memory.familyBytes(), pool.limitBytes() / 2));
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
+import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.language.ParsedModel;
@@ -86,7 +87,11 @@ public final class ModelBytes {
     private final IdentityHashMap<@Nullable Object, Integer> byIdentity = new IdentityHashMap<>();
     private final Map<ByteBuffer, Integer> byContent = new HashMap<>();
 
-    private ModelBytes() {}
+    private final boolean keepsLocations;
+
+    private ModelBytes(boolean keepsLocations) {
+        this.keepsLocations = keepsLocations;
+    }
 
     /** Whether a task is a whole model. */
     public static boolean isModel(byte[] task) {
@@ -94,9 +99,17 @@ public final class ModelBytes {
     }
 
     public static byte[] of(ParsedModel model) {
-        ModelBytes writer = new ModelBytes();
-        var _ = writer.numberOf(model);
-        return Bytes.concat(MARK, writer.out.toBytes());
+        return new ModelBytes(true).write(model);
+    }
+
+    /** Returns bytes that are equal for models which differ only in the files and lines that their declarations stand in. */
+    static byte[] withoutLocations(ParsedModel model) {
+        return new ModelBytes(false).write(model);
+    }
+
+    private byte[] write(ParsedModel model) {
+        var _ = numberOf(model);
+        return Bytes.concat(MARK, out.toBytes());
     }
 
     public static ParsedModel read(byte[] task) {
@@ -132,6 +145,7 @@ public final class ModelBytes {
             case String text -> begin(Tag.TEXT).writeBytes(text.getBytes(UTF_8));
             case Enum<?> constant ->
                 compound(Tag.ENUM, List.of(constant.getDeclaringClass().getName(), constant.ordinal()));
+            case Location _ when !keepsLocations -> begin(Tag.NULL);
             case Record record -> compound(Tag.RECORD, typeAndParts(record));
             case List<?> list -> compound(Tag.LIST, list);
             case Set<?> set -> compound(Tag.SET, inFixedOrder(set));

@@ -24,8 +24,9 @@ import org.reachline.platform.failure.Defects;
 final class CountAgainstProofs {
     private CountAgainstProofs() {}
 
-    /** Returns the count's result. If the two agree, the deciders' verdicts stand in for the properties that it leaves undecided. */
-    static Result.Complete join(Result.Complete count, DecidedResult proofs) {
+    /** Returns the count's result. If the two agree, the deciders' verdicts stand in for the properties that it leaves undecided.
+     * Otherwise it runs {@code onDifference}. */
+    static Result.Complete join(Result.Complete count, DecidedResult proofs, Runnable onDifference) {
         Result.Decided decided = proofs.result("", null);
         List<String> differences = differences(count, decided);
         if (!differences.isEmpty()) {
@@ -33,6 +34,7 @@ final class CountAgainstProofs {
                     "a proof",
                     new IllegalStateException(
                             "a count contradicts what was decided of " + differences + " in " + count.model()));
+            onDifference.run();
             return count;
         }
         Set<String> counted =

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
+import org.reachline.check.Findings;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.Source;
@@ -55,6 +56,9 @@ final class DecidingDriver implements Job {
     /** How long a faulty model's other verdicts are waited for, once no count is. */
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    /** A result that is ready waits no longer for the store. */
+    private static final long STORE_PATIENCE_MILLIS = 5_000;
+
     private static final long LOOK_MILLIS = 200;
 
     /** Past the time limit, the replays of a result's traces have this long. */
@@ -86,6 +90,7 @@ final class DecidingDriver implements Job {
     private boolean decidersEnded;
     private boolean heardOfDeciders;
     private boolean fromStore;
+    private boolean soughtStoredProofs;
     private boolean outOfTime;
     private boolean runningOutOfPatience;
     private @Nullable VerdictsSoFar shown;
@@ -189,12 +194,19 @@ final class DecidingDriver implements Job {
         count = started;
         withdrawIfEnded();
         var _ = started.result().thenAccept(ended -> {
-            if (!mayDecide() || (deciding == null && started.atLimit().isEmpty())) {
+            if (!mayDecide() || (deciding == null && started.atLimit().isEmpty() && !mayRefuteStoredProofs(ended))) {
                 finish(ended);
             } else {
                 step(() -> takeCount(ended));
             }
         });
+    }
+
+    /** Only a finding can show that an earlier pass was false, so the count of a clean model is spared the look-up. */
+    private boolean mayRefuteStoredProofs(Result ended) {
+        return options.reuse()
+                && ended instanceof Result.Complete
+                && !Findings.of(ended).isEmpty();
     }
 
     private void takeCount(Result ended) {
@@ -273,7 +285,7 @@ final class DecidingDriver implements Job {
         } else if (counted != null && atLimit().isEmpty()) {
             finish(counted);
         } else if (options.failFast() && hasFinding()) {
-            finish(decided().stoppedAtFirstFinding());
+            finishJudged(decided().stoppedAtFirstFinding());
         } else if (counted != null || options.verdictsOnly()) {
             proceedWithoutCounts();
         }
@@ -289,7 +301,36 @@ final class DecidingDriver implements Job {
             return;
         }
         takeInterim();
-        finish(heardOfDeciders ? CountAgainstProofs.join(complete, decided()) : complete);
+        if (heardOfDeciders) {
+            finishCounted(complete);
+        } else if (!soughtStoredProofs && mayRefuteStoredProofs(complete)) {
+            seekStoredProofs();
+        } else {
+            finish(complete);
+        }
+    }
+
+    private void seekStoredProofs() {
+        soughtStoredProofs = true;
+        var _ = runner.storedDecisions(parsed, options)
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(Optional.empty(), STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                .thenAccept(stored -> step(() -> stored.ifPresent(this::take)));
+    }
+
+    private void finishCounted(Result.Complete complete) {
+        finishJudged(CountAgainstProofs.join(complete, decided(), board.get()::distrustProofs));
+    }
+
+    /** A proof that this job has seen contradicted must not pass the same model in the next. */
+    private void finishJudged(Result last) {
+        if (board.get().isContradicted() && options.reuse()) {
+            var _ = runner.distrustProofs(parsed)
+                    .completeOnTimeout(null, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) -> finish(last));
+        } else {
+            finish(last);
+        }
     }
 
     private void proceedWithoutCounts() {
@@ -315,7 +356,7 @@ final class DecidingDriver implements Job {
     private void finishDecided() {
         takeInterim();
         if (counted instanceof Result.Complete complete) {
-            finish(CountAgainstProofs.join(complete, decided()));
+            finishCounted(complete);
         } else if (counted instanceof Result.Unanswered full
                 && Failures.isFullHeap(full.error())
                 && !board.get().isDecided()) {
@@ -324,7 +365,7 @@ final class DecidingDriver implements Job {
         } else {
             String limit = counted instanceof Result.Unanswered failed ? failed.error() : null;
             BooleanSupplier late = outOfTime ? Interruption.after(GRACE) : () -> false;
-            finish(Interruption.call(
+            finishJudged(Interruption.call(
                     late,
                     () -> decided()
                             .result(

@@ -141,11 +141,21 @@ public final class ClusterRunner implements TaskRunner {
                 TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal());
         RequestedRun request = new RequestedRun(requests, open);
         lookups.execute(() -> planner.deciders()
-                .stored(task, options)
+                .stored(model, options)
                 .ifPresentOrElse(
                         request.answer()::complete,
                         () -> request.ask(spec, reply -> request.answer().complete(answerOf(reply)), lookups)));
         return request;
+    }
+
+    @Override
+    public CompletableFuture<Optional<Answer>> storedDecisions(ParsedModel model, CheckOptions options) {
+        return CompletableFuture.supplyAsync(() -> planner.deciders().stored(model, options), lookups);
+    }
+
+    @Override
+    public CompletableFuture<Void> distrustProofs(ParsedModel model) {
+        return CompletableFuture.runAsync(() -> planner.deciders().distrustProofs(model), lookups);
     }
 
     /** Has the job's progress show these. */

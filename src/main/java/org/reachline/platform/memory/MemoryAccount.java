@@ -1,7 +1,9 @@
 package org.reachline.platform.memory;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
@@ -15,13 +17,34 @@ public final class MemoryAccount implements AutoCloseable {
     private final MemoryPool pool;
     private final AtomicLong heldBytes = new AtomicLong();
 
+    /** These two are shared with all accounts that descend from the same first one by {@link #newAccount}. */
+    private final AtomicLong familyBytes;
+
+    private final AtomicReference<NoVerdictException> familyRefusal;
+
     public MemoryAccount(MemoryPool pool) {
-        this.pool = pool;
+        this(pool, new AtomicLong(), new AtomicReference<>());
     }
 
-    /** Returns another account with the same pool. */
+    private MemoryAccount(MemoryPool pool, AtomicLong familyBytes, AtomicReference<NoVerdictException> familyRefusal) {
+        this.pool = pool;
+        this.familyBytes = familyBytes;
+        this.familyRefusal = familyRefusal;
+    }
+
+    /** Returns another account with the same pool, of the same family. Each is closed by itself. */
     public MemoryAccount newAccount() {
-        return new MemoryAccount(pool);
+        return new MemoryAccount(pool, familyBytes, familyRefusal);
+    }
+
+    /** Returns what all accounts of its family hold. */
+    public long familyBytes() {
+        return familyBytes.get();
+    }
+
+    /** Returns the last refusal that the pool gave an account of its family, even if its owner went on without the memory. */
+    public Optional<NoVerdictException> familyRefusal() {
+        return Optional.ofNullable(familyRefusal.get());
     }
 
     public long heldBytes() {
@@ -39,13 +62,20 @@ public final class MemoryAccount implements AutoCloseable {
     }
 
     public void take(long bytes) {
-        pool.reserve(bytes);
+        try {
+            pool.reserve(bytes);
+        } catch (NoVerdictException refusal) {
+            familyRefusal.set(refusal);
+            throw refusal;
+        }
         heldBytes.addAndGet(bytes);
+        familyBytes.addAndGet(bytes);
     }
 
     public void giveBack(long bytes) {
         pool.release(bytes);
         heldBytes.addAndGet(-bytes);
+        familyBytes.addAndGet(-bytes);
     }
 
     public int[] newInts(long length) {

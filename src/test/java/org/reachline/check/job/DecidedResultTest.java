@@ -67,7 +67,7 @@ class DecidedResultTest {
             assertThat(decided.properties()).allMatch(property -> property.provedBy() != null);
             assertThat(Json.read(Json.write(decided).getBytes(UTF_8), Result.class))
                     .isEqualTo(decided);
-            assertThat(CountAgainstProofs.join(counted, proofs)).isEqualTo(counted);
+            assertThat(CountAgainstProofs.join(counted, proofs, () -> {})).isEqualTo(counted);
         }
     }
 

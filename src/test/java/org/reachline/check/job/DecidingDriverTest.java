@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -38,10 +40,14 @@ import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.Defects;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.ListingDecider;
@@ -145,6 +151,88 @@ class DecidingDriverTest {
     }
 
     @Test
+    void aRevisionInAnotherFolderWithOtherCommentsComesFromTheStoreWithItsOwnLocations() {
+        var _ = check(LATE, VERDICTS_ONLY, ALL_BUT_PROPERTIES, LATE_RUN);
+        Sources moved = new Sources("r2/main.tnces", Map.of("r2/main.tnces", ("# Reviewed\n" + LATE).getBytes(UTF_8)));
+        try (LocalChecker checker = checker()) {
+            Result.Decided again =
+                    (Result.Decided) checker.check("model", () -> ModelReader.parse(moved), VERDICTS_ONLY)
+                            .result()
+                            .join();
+
+            assertThat(again.configurations().getFirst().reuse().source()).isEqualTo(Source.STORED);
+            assertThat(again.failedProperties())
+                    .singleElement()
+                    .satisfies(failure -> assertThat(failure.location())
+                            .isEqualTo(ModelReader.parse(moved)
+                                    .properties()
+                                    .getFirst()
+                                    .location()));
+        }
+    }
+
+    @Test
+    void aRevisionWithAnotherBoundDoesNotComeFromTheStore() {
+        var _ = check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND);
+
+        assertThat(ExitCode.of(check(LATE, VERDICTS_ONLY))).isEqualTo(ExitCode.FOUND);
+    }
+
+    @Test
+    void whatDecidersLeftOpenForLackOfMemoryIsTriedAgainByTheNextCheck() {
+        assertThat(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(Long.MAX_VALUE / 2))
+                        .status())
+                .isEqualTo(Status.COMPLETE);
+
+        assertThat(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(1))
+                        .status())
+                .isEqualTo(Status.DECIDED);
+    }
+
+    @Test
+    void decidersThatLackMemoryKeepTheirOtherVerdicts() {
+        Result.Decided result =
+                (Result.Decided) check(SOUND, TOO_FEW_STATES, boundWithMemory(Long.MAX_VALUE / 2), ALL_BUT_PROPERTIES);
+
+        assertThat(result.undecidedNames()).containsExactly("press.back in Day");
+    }
+
+    /** Like the proofs, it takes an account of its own, and goes on without its proof if that is refused. */
+    private static Decider boundWithMemory(long bytes) {
+        return (board, resources) -> {
+            try (MemoryAccount tables = resources.memory().newAccount()) {
+                tables.take(bytes);
+                BOUND.decide(board, resources);
+            } catch (NoVerdictException refused) {
+                assertThat(board.isOpen(BACK)).isTrue();
+            }
+        };
+    }
+
+    @Test
+    void aDecidersTablesShowInItsProgress() {
+        CompletableFuture<Void> taken = new CompletableFuture<>();
+        Decider holding = (board, resources) -> {
+            try (MemoryAccount tables = resources.memory().newAccount()) {
+                tables.take(1_000);
+                taken.complete(null);
+                ENDLESS.decide(board, resources);
+            }
+        };
+        TaskRun run = new Deciders(List.of(holding), Store.NONE, new MemoryPool(10_000))
+                .start(
+                        ModelBytes.of(parse(SOUND)),
+                        VERDICTS_ONLY,
+                        List.of(new Assignment.Member(LocalExplorer.SELF, 1)),
+                        ThreadPools.SHARED);
+        taken.join();
+        Progress progress = run.progress();
+        run.cancel();
+
+        assertThat(progress.memoryBytes()).isEqualTo(1_000);
+    }
+
+    @Test
     void withoutReuseNoDeciderSeesTheStore() {
         var _ = check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND);
         List<Store> seen = new CopyOnWriteArrayList<>();
@@ -196,6 +284,19 @@ class DecidingDriverTest {
 
         assertThat(Findings.of(result)).extracting(Finding::name).containsExactly("press.back in Day");
         assertThat(Defects.drain()).singleElement().asString().contains("press.back");
+    }
+
+    @Test
+    void aProofThatACountHasContradictedNeverPassesItsModelAgain() {
+        Decider wrong = (board, _) -> board.pass(BACK, new Ruling.Passed("wrongly", 55L, null));
+        assertThat(ExitCode.of(check(LATE, VERDICTS_ONLY, ALL_BUT_PROPERTIES, wrong)))
+                .isEqualTo(ExitCode.CLEAN);
+        assertThat(ExitCode.of(check(LATE, CheckOptions.DEFAULT, ALL_BUT_PROPERTIES, wrong)))
+                .isEqualTo(ExitCode.FOUND);
+        assertThat(Defects.drain()).hasSize(1);
+
+        assertThat(ExitCode.of(check(LATE, VERDICTS_ONLY, ALL_BUT_PROPERTIES, wrong)))
+                .isEqualTo(ExitCode.FOUND);
     }
 
     @Test

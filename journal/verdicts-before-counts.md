@@ -22,9 +22,9 @@ The result is worded by the classes that word a count's. On 300 random models, a
 | **A task that carries the parsed model** | Shared, retried, preempted and adopted by a new leader like any other | It needs a format. |
 
 Only the last was built; the others were reasoned. CBOR would write the formulas and transitions that modes share as a tree. `ModelBytes` writes each distinct value once.
-The full factory takes 152 kB, 0.33 s to write and 0.14 s to read in a cold JVM, beside 0.94 s for parsing it. The same bytes, with the build's version, are the key of the stored board. So a comment that moves a line misses that entry, and finds the proofs in the ladder's own entries.
+The full factory takes 152 kB, 0.33 s to write and 0.14 s to read in a cold JVM, beside 0.94 s for parsing it. The same bytes without the files and lines, and with the build's version, are the key of the stored board.
 
-The task runs in a composition's lane, which already has no checkpoints. It grows only on its first node. Its board travels as its interim answer, so a later attempt starts with the verdicts of a lost one.
+The task runs in a composition's lane, which already has no checkpoints. It grows only on its first node. Its board travels as its interim answer, so a later attempt starts with the failures that a lost one had found.
 
 ## When they start
 
@@ -39,8 +39,14 @@ Where counts are wanted, the first design started the deciders after 2 s as a sp
 | Speculative after 2 s | 18.8, 19.5, 17.2 |
 
 Now they start after 5 s, and get only cores that no run can use. They become needed once the job's running tasks have had 60 s of processor time, at a quarter of the time limit, or when the count meets a limit.
-That design is tested in the simulation, and has not been timed on a real night.
+The same night with all deciders, against release 0.6.0, in turn on a quiet machine:
 
+| | Wall time, s | Processor time, s |
+|---|---|---|
+| 0.6.0 | 16.2, 15.7, 14.2 | 286, 295, 275 |
+| With deciders on idle cores (bbc3da14) | 15.8, 13.6, 14.3 | 273, 270, 258 |
+
+So it has not become slower. The commits differ in much else, so this is no measure of the deciders alone. A night whose revisions pass the minute was not timed.
 
 A faulty revision gets 60 s for its other verdicts. Its count is speculative, so that a night's faulty revisions do not take the cores of those that have no verdict yet.
 
@@ -51,6 +57,31 @@ An unbounded model, a defect and a full heap on the driver's node still give `fa
 
 Tests in four classes expected `failed` at a limit. `ClusterJobTest`, `NodeTest` and `MorningTest.aTimeLimitEndsACheck` now expect the same error in a decided result. `ExtremeJobsTest` holds a decided result against the complete one.
 `MorningTest.aTimeLimitKeepsWhatTheSearchHasMet` keeps its assertions and adds `--keep-graph`, since a walk would otherwise find the violation that the search is to keep.
+
+A second model, which had not written them, has checked these changes:
+
+| Test | Judgement |
+|---|---|
+| `ClusterJobTest`, both of `NodeTest`, `aTimeLimitEndsACheck` | As strict. Each still demands the same error, and a query still fails. |
+| `ExtremeJobsTest` | As strict: no finding is false, and each true one is found or undecided. |
+| `aTimeLimitKeepsWhatTheSearchHasMet` | As strict for the search. But with `--keep-graph` the result is `failed`, so nothing showed that a *decided* result keeps what only the search has met. `DecidingDriverTest` now does. |
+| `scripts/check-published-answers` | It took a decided result of an unbounded net without reading its verdict. It now compares a deadlock with the published one. |
+
+## What a tester found
+
+That model then used the product on the full factory, locally and on three node processes.
+
+| Finding | Cause | Change |
+|---|---|---|
+| After one check with `--memory 8m`, a check with 2 GB left 361 verdicts open until its time limit of 100 s. | A proof that is refused memory just gives no answer. So the deciders had "run to their ends", and their board was stored as all that can be decided. Memory that other tasks hold would do the same. | An account remembers the refusals of all that descend from it. Such a run is not stored, and the scheduler tries it with more room. The second check takes 15 s. |
+| After a node was lost, a revision of 15 s on two cores still had 129 verdicts open after 155 s on one. | The next attempt began with the lost one's passes. The proofs skip what is passed, and take as lemmas only the invariants that they have proved themselves. Cut off after 5 s and resumed in one process, they had closed 48 of 381 questions after 35 s. | A later attempt starts from the real runs alone, and adds the passes at its end. It finds the finished proofs in the store. |
+| `status` showed no memory for the deciders. | Each search has an account of its own. | The progress shows the sum of those. |
+| The same model under another path, as `--against` may name it, was decided again: 3.2 s in place of 1.5 s for the small line. | The key held the files' names. The first guess, a job that ends before its walks, was wrong, and so was the second, sets whose order differs between processes. | The key leaves out files and lines, so a revision that only restores an earlier one, or edits comments, is a hit too. |
+| A stored pass that a count had contradicted passed the next `--verdicts-only` again. A count of under 5 s was not compared at all. Both were found by reading, and shown with a decider that lies. | The deciders had not started, and nothing withdrew their entry. | A count with a finding looks up the stored board. A contradiction is stored, and that model is counted from then on. A quick count without a finding still skips the look-up, since it can show no false pass. |
+
+One run of a night had lacked a verdict. It happened again in one of the three runs of 0.6.0 above, with "Index 0 out of bounds for length 0". That is the message of the interim answer without verdicts which b9c39362 mends, and a borrower reads such an answer every 2 s. No stack was kept, so the match is by the message alone.
+
+No fault was found in these: 47 small models forced to a decided result by `--max-states 1`, against their counts; an unbounded model; JUnit; a heap of 120 MB; a cancellation; a leader killed while the deciders ran.
 
 ## Measured
 

@@ -1,11 +1,13 @@
 package org.reachline.decide;
 
+import com.google.common.collect.Maps;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.task.Witness;
@@ -92,15 +94,29 @@ public record Decisions(
 
     /** Posts it all to a board of the same model, which replays the failures that are new to it. */
     public void postTo(Board board) {
+        postRunsTo(board);
+        postRulings(board, Ruling.Passed.class::isInstance);
+        for (int index = 0; index < configurations.size(); index++) {
+            postProofs(board, index, configurations.get(index));
+        }
+    }
+
+    /** Posts only what real runs have shown. */
+    public void postRunsTo(Board board) {
         if (contradicted) {
             board.distrustProofs();
         }
-        rulings.forEach((index, ruling) -> post(board, board.questions().all().get(index), ruling));
+        postRulings(board, ruling -> !(ruling instanceof Ruling.Passed));
         for (int index = 0; index < configurations.size(); index++) {
-            post(board, index, configurations.get(index));
+            board.sawFire(index, BitSet.valueOf(configurations.get(index).fired));
         }
         largestSeen.forEach(board::sawValue);
         smallestSeen.forEach(board::sawValue);
+    }
+
+    private void postRulings(Board board, Predicate<Ruling> wanted) {
+        Maps.filterValues(rulings, wanted::test)
+                .forEach((index, ruling) -> post(board, board.questions().all().get(index), ruling));
     }
 
     private static void post(Board board, Question question, Ruling ruling) {
@@ -114,8 +130,7 @@ public record Decisions(
         }
     }
 
-    private static void post(Board board, int index, OfConfiguration known) {
-        board.sawFire(index, BitSet.valueOf(known.fired));
+    private static void postProofs(Board board, int index, OfConfiguration known) {
         board.provedNeverToFire(index, BitSet.valueOf(known.neverFiring));
         board.provedBounded(index, BitSet.valueOf(known.bounded));
         known.reused.forEach(instance -> board.noteReuse(index, instance, true));

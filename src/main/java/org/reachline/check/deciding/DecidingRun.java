@@ -31,7 +31,7 @@ import org.reachline.platform.store.Store;
 
 /**
  * One attempt of the deciders at a model, as its scheduler sees it. Its interim answer is what the board holds. It has no
- * checkpoint: a later attempt is told that answer, and finds the finished proofs in the store. Thread-safe.
+ * checkpoint: a later attempt is told that answer, starts from the real runs in it, and finds the finished proofs in the store. Thread-safe.
  */
 final class DecidingRun implements TaskRun {
     /** A changed board is copied no more often than this. */
@@ -88,9 +88,8 @@ final class DecidingRun implements TaskRun {
         board = posted;
         Throwable shortage = null;
         for (Decider decider : deciders) {
-            for (Decisions earlier; (earlier = inherited.poll()) != null; ) {
-                earlier.postTo(posted);
-            }
+            // A decider skips what is passed, and would then lack the lemmas that it gains by proving it.
+            inherited.forEach(earlier -> earlier.postRunsTo(posted));
             try (MemoryAccount own = new MemoryAccount(pool)) {
                 memory = own;
                 decider.decide(posted, new Resources(() -> cores, own, store));
@@ -103,6 +102,7 @@ final class DecidingRun implements TaskRun {
             }
             Interruption.poll();
         }
+        inherited.forEach(earlier -> earlier.postTo(posted));
         changed.set(true);
         if (shortage != null && !posted.isDecided()) {
             copyBoard(posted);

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -42,7 +41,6 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.Defects;
@@ -210,29 +208,6 @@ class DecidingDriverTest {
     }
 
     @Test
-    void aDecidersTablesShowInItsProgress() {
-        CompletableFuture<Void> taken = new CompletableFuture<>();
-        Decider holding = (board, resources) -> {
-            try (MemoryAccount tables = resources.memory().newAccount()) {
-                tables.take(1_000);
-                taken.complete(null);
-                ENDLESS.decide(board, resources);
-            }
-        };
-        TaskRun run = new Deciders(List.of(holding), Store.NONE, new MemoryPool(10_000))
-                .start(
-                        ModelBytes.of(parse(SOUND)),
-                        VERDICTS_ONLY,
-                        List.of(new Assignment.Member(LocalExplorer.SELF, 1)),
-                        ThreadPools.SHARED);
-        taken.join();
-        Progress progress = run.progress();
-        run.cancel();
-
-        assertThat(progress.memoryBytes()).isEqualTo(1_000);
-    }
-
-    @Test
     void withoutReuseNoDeciderSeesTheStore() {
         var _ = check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, BOUND);
         List<Store> seen = new CopyOnWriteArrayList<>();
@@ -265,6 +240,21 @@ class DecidingDriverTest {
             assertThat(requireNonNull(failure.counterexample()).trace()).hasSize(2);
         });
         assertThat(result.undecidedNames()).contains("Day.press.single", "deadlock in Day");
+    }
+
+    /** The search meets the violation after 2,000 states, which is more than a failed job's own brief search visits. */
+    @Test
+    void aViolationThatOnlyTheCountHasMetIsKeptAtItsLimitAndNothingElseIsPassed() {
+        CheckOptions options = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, 20_000, false, 5_000);
+        Result.Decided result = (Result.Decided) check("""
+                module Order { place todo = 1000000000, done  transition make : todo -> done
+                  invariant few : done < 2000  invariant not_all : done < 1000000000 }
+                configuration Day { instance order : Order }
+                """, options);
+
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
+        assertThat(result.configurations().getFirst().violated()).containsExactly("order.few");
+        assertThat(result.undecidedNames()).contains("Day.order.not_all", "deadlock in Day");
     }
 
     @Test

@@ -1,0 +1,79 @@
+package org.reachline.check.deciding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.reachline.decide.Board;
+import org.reachline.decide.Decider;
+import org.reachline.decide.Decisions;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Question;
+import org.reachline.decide.Ruling;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.model.Move;
+import org.reachline.model.language.ModelReader;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.testing.Models;
+
+class DecidingRunTest {
+    private static final ModelQuestions PRESS = new ModelQuestions(ModelReader.parse(Models.sources("""
+            module Press {
+              place up = 1, down
+              transition close : up[3, 4] -> down
+              transition open : down[5, 6] -> up
+              invariant single : up + down == 1
+              invariant stays_up : up
+            }
+            configuration Day { instance press : Press }
+            """)));
+
+    private static final Question SINGLE = new Question.InvariantHolds(0, 0);
+    private static final Question STAYS_UP = new Question.InvariantHolds(0, 1);
+
+    /** The proofs use the invariants that they have passed themselves as lemmas, and no others. */
+    @Test
+    void aLaterAttemptStartsFromTheFailuresOfALostOneAndAddsItsPassesOnlyAtTheEnd() {
+        Board lost = new Board(PRESS);
+        lost.pass(SINGLE, new Ruling.Passed("by hand"));
+        lost.fail(STAYS_UP, new Ruling.Failed("by hand", List.of(new Move.Fire(3, List.of(0)))));
+        List<Question> openAtFirst = new ArrayList<>();
+        DecidingRun run = runOf((board, _) -> openAtFirst.addAll(board.open()));
+        run.takeDecisions(Decisions.of(lost));
+
+        Decisions last = run.decide(PRESS);
+
+        assertThat(openAtFirst).contains(SINGLE).doesNotContain(STAYS_UP);
+        assertThat(last.rulings()).isEqualTo(Decisions.of(lost).rulings());
+    }
+
+    @Test
+    void theTablesInADecidersOwnAccountsShowInTheProgressWhileTheyAreHeld() {
+        List<Long> shownBytes = new ArrayList<>();
+        AtomicReference<DecidingRun> run = new AtomicReference<>();
+        run.set(runOf((_, resources) -> {
+            try (MemoryAccount tables = resources.memory().newAccount()) {
+                tables.take(1_000);
+                shownBytes.add(run.get().progress().memoryBytes());
+            }
+            shownBytes.add(run.get().progress().memoryBytes());
+        }));
+
+        var _ = run.get().decide(PRESS);
+
+        assertThat(shownBytes).containsExactly(1_000L, 0L);
+    }
+
+    private static DecidingRun runOf(Decider decider) {
+        return new DecidingRun(
+                List.of(decider),
+                Store.NONE,
+                new MemoryPool(10_000),
+                List.of(new Assignment.Member(LocalExplorer.SELF, 1)));
+    }
+}

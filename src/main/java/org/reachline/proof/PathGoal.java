@@ -30,7 +30,7 @@ final class PathGoal {
     private final BitSet onlyDeclared;
 
     private final BitSet proved = new BitSet();
-    /** The entries from whose declared states the {@link #reachability} holds. */
+    /** The entries from whose declared states the {@link #reachability} holds, or the line moves again. */
     private final BitSet winningEntries = new BitSet();
 
     enum Kind {

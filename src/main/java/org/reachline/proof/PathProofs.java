@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.reachline.model.StateFormula;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverRun;
 import org.reachline.proof.cover.PathFormula;
@@ -110,10 +109,8 @@ final class PathProofs {
         for (PathGoal goal : open) {
             PathTranslator translator = new PathTranslator(
                     cluster, builder, goal, goals.getOrDefault(goal, new BitSet()), time, this::substitutesFor);
-            StateFormula reachability = goal.reachability();
             asked.add(new PathQuery.Asked(translator.whole(), goal.takesSwitches()));
-            asked.add(new PathQuery.Asked(
-                    reachability == null ? new PathFormula.Unknown() : translator.translate(reachability), true));
+            asked.add(new PathQuery.Asked(translator.ofEntries(), true));
         }
         Cover cover = builder.build();
         cluster.ask(cover, new PathQuery(asked, rung.mostZones()), rung).ifPresent(proofs -> {

@@ -22,8 +22,6 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /** Says a {@link PathGoal} in the terms of one cover, and adds to that the facts and signals which it needs. Use on one thread. */
 final class PathTranslator {
-    private static final PathFormula MOVES_AGAIN =
-            new PathFormula.CanReach(PathFormula.TRUE, new PathFormula.FallsDue(), List.of(), NONE);
     private static final StateFormula HAS_NO_PATH = StateFormula.not(StateFormula.existsGlobally(StateFormula.truth()));
 
     private final ModeCluster cluster;
@@ -53,10 +51,25 @@ final class PathTranslator {
     PathFormula whole() {
         return switch (goal.kind) {
             case ALWAYS, AT_FIRST -> translate(goal.formula);
-            case MOVES_AGAIN -> MOVES_AGAIN;
+            case MOVES_AGAIN -> movesAgain();
             case MOVES_OR_ENDS -> movesOrEnds();
             case HAS_EDGE, HAS_STEP -> new PathFormula.HasEdge();
         };
+    }
+
+    /** Returns what makes an entry a winning one. */
+    PathFormula ofEntries() {
+        StateFormula reachability = goal.reachability();
+        return switch (goal.kind) {
+            case MOVES_AGAIN, MOVES_OR_ENDS -> movesAgain();
+            case ALWAYS, AT_FIRST, HAS_EDGE, HAS_STEP ->
+                reachability == null ? new PathFormula.Unknown() : translate(reachability);
+        };
+    }
+
+    private PathFormula movesAgain() {
+        return new PathFormula.CanReach(
+                PathFormula.TRUE, new PathFormula.FallsDue(), List.of(), builder.mark(this::wins));
     }
 
     /** Equal parts are translated once, so that the search judges them once. */
@@ -121,7 +134,7 @@ final class PathTranslator {
                         && goal.isPlannedEnd(change.target())
                         && interpreter.isDeadlock(State.declared(model, change.target()))));
         return new PathFormula.Negation(
-                new PathFormula.All(List.of(new PathFormula.Negation(MOVES_AGAIN), new PathFormula.Negation(ends))));
+                new PathFormula.All(List.of(new PathFormula.Negation(movesAgain()), new PathFormula.Negation(ends))));
     }
 
     private PathFormula hasFairPath() {

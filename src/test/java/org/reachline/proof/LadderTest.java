@@ -128,6 +128,43 @@ class LadderTest {
                 .isEqualTo(holds);
     }
 
+    @ParameterizedTest
+    @CsvSource({"On, true", "Off, false"})
+    void aModeThatEndsByStartingAnotherAfreshMovesAgainIfThatOneDoes(String next, boolean holds) {
+        Board board = climb("""
+                module Purge { place a = 1, b  transition flush : a[1000, 2000] -> b }
+                module Belt { place a = 1  transition turn : a[100, 200] -> a }
+                module Dark { place off = 1  anytime transition look : off -> off }
+                configuration Rinse { instance purge : Purge }
+                configuration On { instance belt : Belt }
+                configuration Off { instance dark : Dark }
+                initial Rinse
+                urgent switch done : Rinse -> %s when purge.b
+                """.formatted(next));
+
+        assertThat(board.ruling(new Question.NoStandstill(0)).orElse(null) instanceof Ruling.Passed)
+                .isEqualTo(holds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', true", "transition drop : offered -> gone, false"})
+    void aTimerThatHasLongRunOutStillForcesItsStep(String rival, boolean holds) {
+        Board board = climb("""
+                module Dock {
+                  place dock = 1, coming = 1, offered, gone
+                  anytime transition offer : coming -> offered
+                  transition ship : dock[100, inf] + offered -> dock + coming
+                  %s
+                  property works : live ship
+                }
+                module Lamp { place a = 1  transition blink : a[50, 50] -> a }
+                configuration On { instance dock : Dock  instance lamp : Lamp }
+                initial On
+                """.formatted(rival));
+
+        assertThat(proofOf(board, "dock.works").isPresent()).isEqualTo(holds);
+    }
+
     @Test
     void anEditInsideOneStationInfersOnlyItsInterfaceAnew() {
         Store store = new MemoryStore();

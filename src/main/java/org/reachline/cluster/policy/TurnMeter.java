@@ -28,7 +28,7 @@ final class TurnMeter {
 
     void spend(Phase phase, long millis) {
         switch (phase) {
-            case PREPARING, COMPOSING -> unsavedMillis += millis;
+            case PREPARING, DECIDING, COMPOSING -> unsavedMillis += millis;
             case RESTORING -> {
                 // A search that goes to disk restores once more, and drops what it had found in memory.
                 restoringMillis += millis;

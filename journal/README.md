@@ -84,6 +84,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 ## Exploring without clocks
 
 - [The baseline](baseline.md)
+- [Where a night's time goes](where-the-time-goes.md)
 - [Beside the peers](peers.md)
 - [Bounds, bits and restarts](bounds-and-bits.md)
 - [Packed states in shards](packed-shards.md)

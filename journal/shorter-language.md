@@ -78,3 +78,19 @@ And the gate said that a module's properties were gone when it only grew. Both n
 
 The oracle had only written text. It now has a reader of its own, from the manual's grammar, and draws texts with the new forms. The same model wrote both readers, so they may share a misreading of intent.
 810 such texts were drawn for exploration, composition and the default, and 150 each for zones and for verdicts alone. None differed. Composition declined a few.
+
+## A test by someone else
+
+Another model followed the tutorial's commands as a new user, adding only limits for threads, memory and data. Every verdict, count and time was as printed.
+It then wrote 57 small models: units that do not fit, overflows, empty, huge and recursive ranges, constants that modes set twice or through themselves, the three forms of `keep`, `unless`,
+and a model of 0.6.0 whose names are all new words, which gives the same result in both releases. It held the on-delay, off-delay and pulse against IEC 61131-3's TON, TOF and TP as it knows them, with short, long and repeated inputs.
+Two models were saved again in 45 ways. The 25 that stay valid text gave the same results, and the others were refused with a cause. No verdict was wrong.
+
+| Found | Now |
+|---|---|
+| The report of a deadlock ended in an internal error if a guard had `any` over an empty range. | It says so. `WarningsTest` |
+| `InputFilter(3, 2)` was refused with a line of the library alone. | Each wrong number names its instance. `StandardLibraryTest` |
+| `--set MILLS=2s` began to check 2,000 mills. | It is refused. `UnitsShownTest` |
+| A time is accepted as an index, where it stands for its units. A switch whose target `where` has left out is dropped without a word. | Left as they are |
+
+The language's change to `HiddenFaultsTest` is as strict as before. It adds two edits, and exempts `Unit` in place of `Import`, which is no declaration any more. `AcceptancesTest` has a changed unit.

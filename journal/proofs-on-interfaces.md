@@ -93,12 +93,12 @@ A path in a cover shows nothing. So a *prover* must win a game, and a win is a r
    transitions, none of which stays out, and the same clock guard. So they differ only in exact transitions, and where one is real, all are.
 
 A step that an interface hides takes two games: the line forces an input, and after each such input the station alone forces the step. An exit to another cluster wins only once that cluster's entry has won, so two clusters cannot win by each other.
-A marking in which time is bounded has a real edge, which rules out a deadlock. If no urgent switch may be open there, something falls due, which is the goal for a standstill.
+A marking in which time is bounded has a real edge, which rules out a deadlock. If no urgent switch may be open there, something falls due, which is the goal for a standstill. Exits win for that goal too.
 
 In a mode with a planned end, a marking is also fine if each of its edges falls due or leads to a planned deadlock. That cover shows every `anytime` step.
 
 **A fair path exists** from every state if one can be built without a rare transition: fire the fair ones in turn, and else a step that falls due, or an urgent switch.
-So no edge may be both fair and rare, each rare step that falls due needs a rival in its group that is not rare, and the urgent switches must form no loop.
+So among the markings that steps and urgent switches reach from it, no edge may be both fair and rare, each rare step that falls due needs a rival in its group that is not rare, and the urgent switches must form no loop.
 
 ## Failures
 

@@ -165,6 +165,34 @@ class LadderTest {
         assertThat(proofOf(board, "dock.works").isPresent()).isEqualTo(holds);
     }
 
+    @ParameterizedTest
+    @CsvSource({"'back : b[100, 200] -> a', true", "'back : a[500, 600] -> a', false"})
+    void aModeHasItsFairPathsThoughAnUrgentSwitchEndsItsNeighbour(String back, boolean holds) {
+        Board board = climb("""
+                module Cell {
+                  input event nudge
+                  place a = 1, b
+                  transition go : a[100, 200] -> b
+                  transition slip : b[100, 200] -> b
+                  transition %s
+                  transition sway : b -> b on nudge
+                  fair sway
+                  rare slip
+                  property ends : AG AF a
+                }
+                configuration On { instance cell : Cell }
+                configuration Purge extends On {}
+                initial On
+                switch away : On -> Purge when cell.b keep cell
+                urgent switch home : Purge -> On when cell.a keep cell
+                """.formatted(back));
+
+        assertThat(IntStream.range(0, board.questions().properties().size())
+                        .filter(index -> board.questions().properties().get(index).title().equals("fair_path_exists in On"))
+                        .mapToObj(index -> board.ruling(new Question.PropertyHolds(index)).orElse(null) instanceof Ruling.Passed))
+                .containsExactly(holds);
+    }
+
     @Test
     void anEditInsideOneStationInfersOnlyItsInterfaceAnew() {
         Store store = new MemoryStore();

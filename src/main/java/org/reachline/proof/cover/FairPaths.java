@@ -3,40 +3,48 @@ package org.reachline.proof.cover;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 
 /**
- * Shows that {@code fair} and {@code rare} leave every real state of a cover a path. The path fires the fair transitions in turn wherever one
+ * Shows that {@code fair} and {@code rare} leave a real state a path. The path fires the fair transitions in turn wherever one
  * can fire. Elsewhere it takes a step that falls due, or an urgent switch, or else it ends at rest. It is enough that none of this needs a rare
  * transition, and that the urgent switches form no loop.
  */
 final class FairPaths {
     private FairPaths() {}
 
-    /** The signals are those of all the model's lines. Returns false if it cannot tell. */
-    static boolean existEverywhere(Arena arena, FairSignals lines, boolean switching) {
+    /** Returns markings from all of whose real states there is one. The signals are those of all the model's lines. */
+    static BitSet from(Arena arena, FairSignals lines, boolean switching) {
         CoverGraph graph = arena.graph;
+        BitSet doubtful = arena.where(marking -> (!switching && graph.mayBeFrozen(marking))
+                || arena.anyEdge(marking, edge -> isDoubtful(arena, marking, edge, lines)));
         MutableGraph<Integer> urgent =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
-        for (int marking : arena.reached.stream().toArray()) {
-            if (!switching && graph.mayBeFrozen(marking)) {
-                return false;
-            }
-            for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
-                CoverMove move = graph.move(edge);
-                if (move.isUrgentSwitch() && move.isExit()) {
-                    return false;
-                } else if (move.isUrgentSwitch() && arena.isTaken(edge)) {
-                    urgent.putEdge(marking, graph.knownTarget(edge));
-                } else if (arena.isTaken(edge)
-                        && hasAny(move, lines.rare())
-                        && (hasAny(move, lines.fair()) || (move.natural() && !hasRival(arena, marking, move, lines)))) {
-                    return false;
-                }
-            }
+        arena.reached.stream()
+                .forEach(marking -> IntStream.range(graph.firstEdge(marking), graph.firstEdge(marking + 1))
+                        .filter(edge -> graph.move(edge).isUrgentSwitch() && arena.isTaken(edge))
+                        .forEach(edge -> urgent.putEdge(marking, graph.knownTarget(edge))));
+        if (Graphs.hasCycle(urgent)) {
+            urgent.nodes().forEach(doubtful::set);
         }
-        return !Graphs.hasCycle(urgent);
+        return arena.allBut(arena.reaching(
+                doubtful,
+                arena.reached,
+                edge -> graph.move(edge).change() == null || graph.move(edge).isUrgentSwitch()));
+    }
+
+    /** Whether the path may have to take an edge that is rare, or that leaves the cover. */
+    private static boolean isDoubtful(Arena arena, int marking, int edge, FairSignals lines) {
+        CoverMove move = arena.graph.move(edge);
+        if (move.isUrgentSwitch()) {
+            return move.isExit();
+        }
+        return arena.isTaken(edge)
+                && hasAny(move, lines.rare())
+                && (hasAny(move, lines.fair()) || (move.natural() && !hasRival(arena, marking, move, lines)));
     }
 
     private static boolean hasRival(Arena arena, int marking, CoverMove rare, FairSignals lines) {

@@ -71,8 +71,7 @@ final class PathJudge {
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
             case MovesOrEnds ends ->
                 arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
-            case HasFairPath(FairSignals fairness) ->
-                FairPaths.existEverywhere(arena, fairness, switching) ? arena.reached : new BitSet();
+            case HasFairPath(FairSignals fairness) -> FairPaths.from(arena, fairness, switching);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
     }

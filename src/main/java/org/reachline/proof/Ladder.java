@@ -30,7 +30,10 @@ import org.reachline.walk.WalkNets;
  * question is open.
  */
 public final class Ladder implements Decider {
+    private static final long REFUTING_WORK = 10_000_000;
+
     private final Decider beforeLastPass;
+    private final long refutingWork;
 
     public Ladder() {
         this((_, _) -> {});
@@ -38,12 +41,18 @@ public final class Ladder implements Decider {
 
     /** @param beforeLastPass runs once, whether or not that pass is needed. It may find a failure for less than the pass would spend. */
     public Ladder(Decider beforeLastPass) {
+        this(beforeLastPass, REFUTING_WORK);
+    }
+
+    /** @param refutingWork the budget of a search for a real run, in moves. With none, a false claim climbs every rung. */
+    Ladder(Decider beforeLastPass, long refutingWork) {
         this.beforeLastPass = beforeLastPass;
+        this.refutingWork = refutingWork;
     }
 
     @Override
     public void decide(Board board, Resources resources) {
-        Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, resources));
+        Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, resources, refutingWork));
         for (Effort effort : Effort.values()) {
             if (effort == Effort.ALL) {
                 beforeLastPass.decide(board, resources);
@@ -64,14 +73,14 @@ public final class Ladder implements Decider {
         private final TimeProofs time;
         private final List<PathGoal> pathGoals;
 
-        Climb(Board board, Resources resources) {
+        Climb(Board board, Resources resources, long refutingWork) {
             this.board = board;
             this.resources = resources;
             StationLine line = new StationLine(board.questions().model());
             List<Boundary> boundaries = Boundaries.of(line);
             CoverRuns runs = new CoverRuns(resources);
             Supplier<WalkNets> nets = Suppliers.memoize(() -> new WalkNets(line.model()));
-            Refuter refuter = new Refuter(board, runs, nets);
+            Refuter refuter = new Refuter(board, runs, nets, refutingWork);
             clusters = joinedModes(line).stream()
                     .map(modes -> new ModeCluster(board, line, boundaries, modes, runs, refuter))
                     .toList();

@@ -33,7 +33,8 @@ import org.reachline.walk.WalkSequels;
 final class Refuter {
     static final String WORDS = "a search along a failed proof";
 
-    private static final long MOST_WORK = 10_000_000;
+    /** The budget of one search. */
+    private final long mostWork;
 
     private final CoverRuns runs;
     /** Guards the walks and the interpreter. */
@@ -46,7 +47,8 @@ final class Refuter {
     /** Adds a question's facts and signals to a cover, and gives its query once that is built. */
     interface Poser extends Function<CoverBuilder, Function<Cover, BreakableQuery>> {}
 
-    Refuter(Board board, CoverRuns runs, Supplier<WalkNets> nets) {
+    Refuter(Board board, CoverRuns runs, Supplier<WalkNets> nets, long mostWork) {
+        this.mostWork = mostWork;
         this.runs = runs;
         entries = Suppliers.memoize(
                 () -> new EntryWalks(nets.get(), board.questions().model()));
@@ -59,7 +61,7 @@ final class Refuter {
         CoverBuilder builder = cluster.newCover(rung, reads);
         Function<Cover, BreakableQuery> query = poser.apply(builder);
         Cover cover = builder.build();
-        runs.explore(cover.net(), MOST_WORK, search -> RunSearch.breaking(search, query.apply(cover)))
+        runs.explore(cover.net(), mostWork, search -> RunSearch.breaking(search, query.apply(cover)))
                 .flatMap(run -> realRun(cluster, sightsOf(run, builder, cover), poser, false))
                 .ifPresent(moves -> locked(() -> {
                     sequels.get().goOnFrom(moves);
@@ -96,7 +98,7 @@ final class Refuter {
         RunSearch.Guide guide = new RunSearch.Guide(
                 sights.stream().map(sight -> builder.fact(sight, false)).toList(), endsAtLastSight);
         Cover whole = builder.build();
-        return runs.explore(whole.net(), MOST_WORK, search -> RunSearch.breaking(search, query.apply(whole), guide))
+        return runs.explore(whole.net(), mostWork, search -> RunSearch.breaking(search, query.apply(whole), guide))
                 .flatMap(run -> locked(() -> entries.get()
                         .pathTo(cluster.modes.get(run.visits().getFirst().mode()))
                         .flatMap(approach -> {

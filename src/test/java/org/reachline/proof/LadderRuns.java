@@ -20,8 +20,16 @@ final class LadderRuns {
     }
 
     static Board climb(ParsedModel parsed) {
+        return climb(parsed, new Ladder());
+    }
+
+    static Board climbWithoutRefuting(ParsedModel parsed) {
+        return climb(parsed, new Ladder((_, _) -> {}, 0));
+    }
+
+    private static Board climb(ParsedModel parsed, Ladder ladder) {
         Board board = new Board(new ModelQuestions(parsed));
-        new Ladder().decide(board, Resources.of(1, 1 << 28));
+        ladder.decide(board, Resources.of(1, 1 << 28));
         return board;
     }
 

@@ -188,8 +188,13 @@ class LadderTest {
                 """.formatted(back));
 
         assertThat(IntStream.range(0, board.questions().properties().size())
-                        .filter(index -> board.questions().properties().get(index).title().equals("fair_path_exists in On"))
-                        .mapToObj(index -> board.ruling(new Question.PropertyHolds(index)).orElse(null) instanceof Ruling.Passed))
+                        .filter(index -> board.questions()
+                                .properties()
+                                .get(index)
+                                .title()
+                                .equals("fair_path_exists in On"))
+                        .mapToObj(index ->
+                                board.ruling(new Question.PropertyHolds(index)).orElse(null) instanceof Ruling.Passed))
                 .containsExactly(holds);
     }
 

@@ -2,6 +2,7 @@ package org.reachline.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.proof.LadderRuns.climb;
+import static org.reachline.proof.LadderRuns.climbWithoutRefuting;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -35,7 +36,7 @@ import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Models;
 import org.reachline.testing.WholeGraph;
 
-/** Holds every pass, bound and failure of the ladder against the plain definitions. No walk comes first, so each claim that is false climbs every rung. */
+/** Holds every pass, bound and failure of the ladder against the plain definitions. Each claim that is false also climbs every rung, with nothing to refute it. */
 final class ProofComparison {
     private static final int RARE_MARKINGS = 4;
 
@@ -117,7 +118,15 @@ final class ProofComparison {
         }
         List<Claim> tight = justTooTight(claims, verdicts);
         tight.addAll(truth.denialsOfRareMarkings());
-        Board second = climb(withClaims(parsed.model(), tight));
+        if (board.hasFinding()) {
+            Board unrefuted = climbWithoutRefuting(parsed);
+            board.questions().all().stream()
+                    .filter(question -> unrefuted.ruling(question).orElse(null) instanceof Ruling.Passed)
+                    .forEach(question -> assertThat(truth.holds(question))
+                            .as("%s by %s, %s", question, unrefuted.ruling(question), title)
+                            .isTrue());
+        }
+        Board second = climbWithoutRefuting(withClaims(parsed.model(), tight));
         for (int index = 0; index < tight.size(); index++) {
             assertThat(second.ruling(new Question.PropertyHolds(index)).filter(Ruling.Passed.class::isInstance))
                     .as("%s, %s", tight.get(index), title)

@@ -170,6 +170,32 @@ class ExportCommandTest {
                 .containsExactlyInAnyOrder("graph.aut", busy.getFileName().toString());
     }
 
+    @Test
+    void aGraphOfLongTimersWithTooManyEdgesIsRefusedWithItsSize() throws IOException {
+        Path model = Files.writeString(folder.resolve("model.tnces"), """
+                module Robot { place idle = 1, busy
+                  transition go : idle[0, 2000000000] -> busy  transition end : busy[1000000000, 2147483647] -> idle }
+                configuration Line { instance a : Robot  instance b : Robot }
+                """);
+
+        CommandRun run = CommandRun.of(
+                "export", model, "--data", folder.resolve("data"), "--memory", "64m", "-o", outputs.resolve("a.aut"));
+
+        assertThat(run.expect(3).err()).contains("16,589,934,592 states and 26,108,273,939,444,710,402 edges");
+        assertThat(outputs).isEmptyDirectory();
+    }
+
+    @Test
+    void aGraphOfZonesWithTooManyStatesIsRefusedWithItsSize() throws IOException {
+        CommandRun run = export("""
+                module Robot { place idle = 1, busy
+                  transition go : idle[0, 2000] -> busy  transition end : busy[1000, 3000] -> idle }
+                configuration Line { instance a : Robot  instance b : Robot }
+                """, "graph.aut");
+
+        assertThat(run.expect(3).err()).containsPattern("configuration Line has [0-9,]+ states, which is more than");
+    }
+
     private CommandRun export(String text, String output, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Object[] command = {

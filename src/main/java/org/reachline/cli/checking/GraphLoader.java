@@ -36,6 +36,9 @@ public final class GraphLoader {
     /** A query takes the place of all properties, and its job counts as no check. This one is put to no task, since no state can satisfy it. */
     private static final String NO_STATE = "0 == 1";
 
+    /** More would take tens of terabytes in any format. Long timers give so many edges to few enough states for {@code --max-states}. */
+    private static final BigInteger MOST_EDGES = BigInteger.TEN.pow(13);
+
     private final GraphVenue venue;
     private final CheckOptions options;
     private final Function<Ticket, Result> await;
@@ -48,6 +51,15 @@ public final class GraphLoader {
 
     /** Does some work on a model's graph, and again on a new one if it throws {@link LostPartException}. */
     public <T> T withGraph(Sources sources, Model model, Result.Complete result, Function<GraphManifest, T> work) {
+        if (result.edges() != null && result.edges().compareTo(MOST_EDGES) > 0) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT,
+                    "the graph has %s and %s, and an export holds at most %s"
+                            .formatted(
+                                    Wording.count(result.states(), "state"),
+                                    Wording.count(result.edges(), "edge"),
+                                    Wording.count(MOST_EDGES, "edge")));
+        }
         byte[] subject = WholeGraphs.subjectOf(model);
         Stopwatch trying = AwakeClock.startWatch();
         for (int explorations = 0; ; explorations++) {

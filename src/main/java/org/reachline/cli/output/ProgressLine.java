@@ -103,7 +103,7 @@ public final class ProgressLine implements AutoCloseable {
     private long sampleRate(long states) {
         long rate = recentStates.isEmpty()
                 ? 0
-                : Math.max(0, states - recentStates.getFirst()) * 1000 / (period.toMillis() * recentStates.size());
+                : perSecond(states - recentStates.getFirst(), period.multipliedBy(recentStates.size()));
         if (states > 0) {
             recentStates.addLast(states);
         }
@@ -111,6 +111,11 @@ public final class ProgressLine implements AutoCloseable {
             recentStates.removeFirst();
         }
         return rate;
+    }
+
+    /** Revisions in milliseconds bring gains near the largest long. A loss counts as 0. */
+    static long perSecond(long gain, Duration time) {
+        return (long) (Math.max(0, gain) * 1000.0 / time.toMillis());
     }
 
     private void erase() {

@@ -100,3 +100,32 @@ Quiet machine with 32 virtual cores, wall seconds with start-up, `--method zones
 
 The seeded tests hold zones to the interpreter, forwards and backwards, on several owners, on disk and under simulated faults. The oracle agreed on 1,000 random models, and on 440 with timers up to 2^31.
 The factory's small line gave the same counts on four nodes, one of which was killed. TChecker was not timed again, and no run used separate machines.
+
+## A second look
+
+Another model, which had not written the zones, tried to get wrong answers from them. The oracle lists states, so its long timers have narrow windows. These comparisons are for wide ones.
+
+| Compared | Result |
+|---|---|
+| 600 models and texts with the oracle, with modes, `unless` and clocks that are kept place by place | All agree |
+| 150 random models with timers 4 times as long and wide windows; 195 such texts. Zones against diagrams | All counts, verdicts, times and warnings agree |
+| 330 random models with every time multiplied by 1,000, and by 300,000,000 | All verdicts agree and all times scale, but for the one below |
+| 100 of those, after a check without properties had kept the graph (73 explored nothing), against a new search | All agree |
+| 602 of the traces, replayed | Every step is an edge. 16 claims about all paths had too many states to confirm. |
+| 1.5e11 states in 1 GiB, 6 MiB and 2 MiB | The same counts, verdicts and times |
+| 5.7e29 states and 9.0e38 edges, alone and on three nodes | The same digits in the report, JSON, `status` and the stored result |
+
+Scaling is a cheap oracle: no list of states is needed to see that a verdict has changed with the unit. It found **a wrong pass, which 0.6.0 has too.**
+`BoundedWaits` takes a search for longest stays that ends as proof that all waits end. But times stop growing at 2^32, and `StayPass` looks at its limit only every 16th turn.
+A cycle of 1,500,000,000 units was at that ceiling after three turns. The `leads to` with a bound still failed, with "4294967294 or more", but a local one with the same sides and no bound shared its search, and passed.
+A search whose times were cut now proves nothing. That raised `JudgingRules`.
+
+Smaller faults:
+
+- An export of 1.7e10 states and 2.6e19 edges passed `--max-states`, and ran out of memory on diagrams. More than 1e13 edges are now refused at once.
+- The rate in the progress line overflowed, and was negative.
+- Some tests of diagrams had come to run zones, since their timers are long. They now name their method.
+
+The progress still shows zones as states. The scheduler reads the same number to size groups and to tell a chain, so it needs a second number beside it, and not another meaning.
+Two lines in tenths had seemed slower than in 0.6.0. Run alternately, twice each, they took 12.4 and 12.4 s against 11.8 and 11.3 s, and 11.8 and 12.1 s against 10.9 and 12.0 s. Neither uses zones.
+Not tried again: a lost node, a resumed checkpoint, and the web page in a browser.

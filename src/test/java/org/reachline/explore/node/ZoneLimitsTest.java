@@ -45,8 +45,7 @@ final class ZoneLimitsTest {
                   transition go : idle[0, %d] -> busy  transition end : busy[1000, %<d] -> idle }
                 configuration Line { instance a : Robot  instance b : Robot  instance c : Robot }
                 """.formatted(timer);
-        byte[] task =
-                CanonicalTask.of(Task.of(Models.parse(text))).bytes();
+        byte[] task = CanonicalTask.of(Task.of(Models.parse(text))).bytes();
         try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1 << 27), new TaskSpaces())) {
             Exploration search = explorer.start(task, CheckOptions.DEFAULT, 1);
             Outcome outcome = search.outcome().join();

@@ -113,6 +113,8 @@ Another model, which had not written the zones, tried to get wrong answers from 
 | 100 of those, after a check without properties had kept the graph (73 explored nothing), against a new search | All agree |
 | 602 of the traces, replayed | Every step is an edge. 16 claims about all paths had too many states to confirm. |
 | 1.5e11 states in 1 GiB, 6 MiB and 2 MiB | The same counts, verdicts and times |
+| 1.5e12 states on three nodes, and again with one killed and a checkpoint resumed | The same counts, verdicts and times |
+| 297 further models with timers up to 2^31, with the oracle | All agree |
 | 5.7e29 states and 9.0e38 edges, alone and on three nodes | The same digits in the report, JSON, `status` and the stored result |
 
 Scaling is a cheap oracle: no list of states is needed to see that a verdict has changed with the unit. It found **a wrong pass, which 0.6.0 has too.**
@@ -128,4 +130,4 @@ Smaller faults:
 
 The progress still shows zones as states. The scheduler reads the same number to size groups and to tell a chain, so it needs a second number beside it, and not another meaning.
 Two lines in tenths had seemed slower than in 0.6.0. Run alternately, twice each, they took 12.4 and 12.4 s against 11.8 and 11.3 s, and 11.8 and 12.1 s against 10.9 and 12.0 s. Neither uses zones.
-Not tried again: a lost node, a resumed checkpoint, and the web page in a browser.
+The web page was read, but not tried in a browser.

@@ -29,6 +29,8 @@ The task runs in a composition's lane, which already has no checkpoints. It grow
 ## When they start
 
 With `--verdicts-only` they start at once. A count starts beside them if the model has at most 100 transitions or no delay over 20 units, and otherwise when they leave something open, or after 60 s. These numbers are guesses, and were not tuned.
+The count that starts after 60 s is speculative until the deciders end. At first it was needed at once, and its five hopeless searches then shared two cores with the deciders. Locally it would also have kept them for ever from a second try with the machine's memory.
+The price is that on one core such a count waits for the deciders' budget to end. That choice was reasoned, and not timed.
 
 Where counts are wanted, the first design started the deciders after 2 s as a speculative task. That was a wrong guess: the allocator gives a speculative task a core *before* it widens a search, so the deciders took cores from the end of a night.
 41 small revisions in tenths on 16 threads, with walks as the only deciders, timed in turn:
@@ -73,15 +75,15 @@ That model then used the product on the full factory, locally and on three node 
 
 | Finding | Cause | Change |
 |---|---|---|
-| After one check with `--memory 8m`, a check with 2 GB left 361 verdicts open until its time limit of 100 s. | A proof that is refused memory just gives no answer. So the deciders had "run to their ends", and their board was stored as all that can be decided. Memory that other tasks hold would do the same. | An account remembers the refusals of all that descend from it. Such a run is not stored, and the scheduler tries it with more room. The second check takes 15 s. |
-| After a node was lost, a revision of 15 s on two cores still had 129 verdicts open after 155 s on one. | The next attempt began with the lost one's passes. The proofs skip what is passed, and take as lemmas only the invariants that they have proved themselves. Cut off after 5 s and resumed in one process, they had closed 48 of 381 questions after 35 s. | A later attempt starts from the real runs alone, and adds the passes at its end. It finds the finished proofs in the store. |
+| After one check with `--memory 8m`, a check with 2 GB left 361 verdicts open until its time limit of 100 s. | A proof that is refused memory just gives no answer. So the deciders had "run to their ends", and their board was stored as all that can be decided. Memory that other tasks hold would do the same. | An account remembers the refusals of all that descend from it. Such a run is not stored, and the scheduler tries it with more room. It gets a node to itself or a larger one, but no try on disk. The second check takes 15 s. |
+| After a node was lost, a revision of 15 s on two cores still had 129 verdicts open after 155 s on one. | The next attempt began with the lost one's passes. The proofs skip what is passed, and take as lemmas only the invariants that they have proved themselves. Cut off after 5 s and resumed in one process, they had closed 48 of 381 questions after 35 s. | A later attempt starts from the real runs alone, and adds the passes at its end. It finds the finished proofs in the store. With a node killed after 9 s and `--no-reuse`, the revision takes 26 s. |
 | `status` showed no memory for the deciders. | Each search has an account of its own. | The progress shows the sum of those. |
 | The same model under another path, as `--against` may name it, was decided again: 3.2 s in place of 1.5 s for the small line. | The key held the files' names. The first guess, a job that ends before its walks, was wrong, and so was the second, sets whose order differs between processes. | The key leaves out files and lines, so a revision that only restores an earlier one, or edits comments, is a hit too. |
 | A stored pass that a count had contradicted passed the next `--verdicts-only` again. A count of under 5 s was not compared at all. Both were found by reading, and shown with a decider that lies. | The deciders had not started, and nothing withdrew their entry. | A count with a finding looks up the stored board. A contradiction is stored, and that model is counted from then on. A quick count without a finding still skips the look-up, since it can show no false pass. |
 
 One run of a night had lacked a verdict. It happened again in one of the three runs of 0.6.0 above, with "Index 0 out of bounds for length 0". That is the message of the interim answer without verdicts which b9c39362 mends, and a borrower reads such an answer every 2 s. No stack was kept, so the match is by the message alone.
 
-No fault was found in these: 47 small models forced to a decided result by `--max-states 1`, against their counts; an unbounded model; JUnit; a heap of 120 MB; a cancellation; a leader killed while the deciders ran.
+No fault was found in these: 47 small models forced to a decided result by `--max-states 1`, against their counts; an unbounded model; JUnit; a heap of 120 MB; a store with every file cut short or with flipped bits; three results that 0.6.0 had stored; a cancellation; a leader killed while the deciders ran.
 
 ## Measured
 
@@ -100,4 +102,4 @@ In the scheduler's simulation, 300 tasks of 15 s take under 176 s on one node of
 ## Not done
 
 The search and composition were not put behind a common `Solver` interface. Zones became a kind of clock set, and the deciders take a whole model, so it would have had no third user.
-What the deciders leave open goes to a count of the whole model with all its properties, and not of the open ones alone.
+What the deciders leave open goes to a count of the whole model with all its properties, and not of the open ones alone. Modes that keep state between them are counted together, and a count that lacks some properties has no exact times for a complete result, so that needs a result that joins both kinds of verdict.

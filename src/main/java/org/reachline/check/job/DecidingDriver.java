@@ -50,10 +50,10 @@ final class DecidingDriver implements Job {
     /** A count has this part of a time limit before the deciders compete with it. */
     private static final int TIME_LIMIT_PER_HEAD_START = 4;
 
-    /** Once they are at work, the deciders have this long before a count competes with them. */
-    private static final long DECIDERS_HEAD_START_MILLIS = 60_000;
-
-    /** How long a faulty model's other verdicts are waited for, once no count is. */
+    /**
+     * How long the deciders work before a count joins them on spare cores, and how long a faulty model's other verdicts are waited for,
+     * once no count is.
+     */
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
     /** A result that is ready waits no longer for the store. */
@@ -117,7 +117,7 @@ final class DecidingDriver implements Job {
     void start() {
         var _ = result.thenRun(this::withdraw);
         if (!mayDecide()) {
-            startCount();
+            startCount(false);
             return;
         }
         long limitMillis =
@@ -126,11 +126,11 @@ final class DecidingDriver implements Job {
             step(() -> {
                 needDeciders();
                 if (QuickCounts.areLikely(parsed.model())) {
-                    startCount();
+                    startCount(false);
                 }
             });
         } else {
-            startCount();
+            startCount(false);
             after(Math.min(COUNTS_HEAD_START_MILLIS, limitMillis / TIME_LIMIT_PER_HEAD_START), this::startDeciders);
         }
         if (options.timeLimitMillis() > 0) {
@@ -182,13 +182,16 @@ final class DecidingDriver implements Job {
         });
     }
 
-    private void startCount() {
-        if (count != null) {
+    private void startCount(boolean speculative) {
+        JobDriver earlier = count;
+        if (earlier != null) {
+            if (!speculative) {
+                earlier.confirm();
+            }
             return;
         }
         JobLabel timed = label.havingSpent(label.spent().plus(age.elapsed()));
-        // A night's faulty revisions must not take the cores of those that have no verdict yet.
-        JobDriver started = runningOutOfPatience
+        JobDriver started = speculative
                 ? JobDriver.startSpeculatively(timed, parsed, options, runner, executor)
                 : JobDriver.start(timed, parsed, options, runner, executor);
         count = started;
@@ -266,9 +269,11 @@ final class DecidingDriver implements Job {
         fromStore = answer.source() == Source.STORED;
         if (!heardOfDeciders) {
             heardOfDeciders = true;
-            after(DECIDERS_HEAD_START_MILLIS, () -> {
+            // Most such counts are hopeless. They must not hold up deciders, least of all those that wait for the
+            // machine's memory.
+            after(patience.toMillis(), () -> {
                 if (!board.get().hasFinding() && !board.get().isDecided()) {
-                    startCount();
+                    startCount(true);
                 }
             });
         }
@@ -349,7 +354,8 @@ final class DecidingDriver implements Job {
         if (decidersEnded && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen()))) {
             finishDecided();
         } else if (decidersEnded) {
-            startCount();
+            // A night's faulty revisions must not take the cores of those that have no verdict yet.
+            startCount(runningOutOfPatience);
         }
     }
 

@@ -163,6 +163,14 @@ final class JobDriver implements Job {
         return driver.begin();
     }
 
+    /** Makes a speculative count one that its job needs. */
+    void confirm() {
+        step(() -> {
+            speculative = false;
+            underWay.confirmNeeded();
+        });
+    }
+
     private JobDriver begin() {
         step(() -> {});
         if (options.timeLimitMillis() > 0) {

@@ -39,6 +39,11 @@ final class PartRuns {
         }
     }
 
+    /** Confirms those that a speculative count needs. */
+    void confirmNeeded() {
+        confirmed.forEach(TaskRun::confirm);
+    }
+
     void add(ModelPart part, TaskRun run) {
         byEntries.put(part.entries(), new PartRun(part, run));
     }

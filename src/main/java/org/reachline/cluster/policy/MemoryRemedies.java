@@ -36,7 +36,7 @@ public final class MemoryRemedies {
         ORDINARY,
         /** A narrow search. Spread over nodes, it would wait for a message at every step, so the disk comes first. */
         CHAIN,
-        /** A composition beside a search. It gets no more than its node to itself, and then leaves the task to the search. */
+        /** A composition beside a search, or the deciders. It gets no more than its node to itself, and then leaves the task to the search. */
         RIVAL,
         /** A further composition on idle cores, which gets nothing. */
         LONG_SHOT

@@ -102,8 +102,12 @@ final class MemoryShortages {
                 || attempt.run.awaitsLargerNode(fleet, clockMillis.getAsLong());
     }
 
-    private static MemoryRemedies.RunKind kindOf(Attempt attempt) {
+    private MemoryRemedies.RunKind kindOf(Attempt attempt) {
         Run run = attempt.run;
+        // Deciders can use neither the disk nor further nodes.
+        if (run.task.spec.decides() && !couldHaveLargerNodes(attempt)) {
+            return MemoryRemedies.RunKind.RIVAL;
+        }
         if (run.composes() && run.task.race != null) {
             return run.lane > RunRole.COMPOSITION.lane()
                     ? MemoryRemedies.RunKind.LONG_SHOT

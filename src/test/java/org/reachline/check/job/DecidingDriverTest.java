@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Answer;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Job;
@@ -195,6 +198,16 @@ class DecidingDriverTest {
         assertThat(result.undecidedNames()).containsExactly("press.back in Day");
     }
 
+    @Test
+    void decidersThatLackMemoryThoughTheyAreAloneAreNotTriedOnDisk() {
+        AtomicInteger attempts = new AtomicInteger();
+        Result result =
+                check(SOUND, VERDICTS_ONLY, (_, _) -> attempts.incrementAndGet(), boundWithMemory(Long.MAX_VALUE / 2));
+
+        assertThat(result.status()).isEqualTo(Status.COMPLETE);
+        assertThat(attempts).hasValue(1);
+    }
+
     /** Like the proofs, it takes an account of its own, and goes on without its proof if that is refused. */
     private static Decider boundWithMemory(long bytes) {
         return (board, resources) -> {
@@ -353,12 +366,64 @@ class DecidingDriverTest {
 
     @Test
     void aFaultyModelsOtherVerdictsAreAwaitedOnlyForAWhile() {
-        ParsedModel parsed = parse(LATE);
-        Deciders deciders = new Deciders(List.of(LATE_RUN, ENDLESS), Store.NONE, new MemoryPool(1));
+        DecidingDriver driver = startImpatiently(
+                LATE,
+                (_, _) -> {
+                    throw new AssertionError("nothing is to be counted");
+                },
+                LATE_RUN,
+                ENDLESS);
+        Result.Decided result = (Result.Decided) driver.result().join();
+
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
+        assertThat(result.undecided())
+                .isNotEmpty()
+                .allMatch(open -> open.message().contains("had only 1 s"));
+    }
+
+    @Test
+    void aCountBesideSlowDecidersIsNeededOnlyOnceTheyHaveEnded() {
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<Void> confirmed = new CompletableFuture<>();
+        CompletableFuture<Void> mayEnd = new CompletableFuture<>();
+        TaskRun endless = new TaskRun() {
+            private final CompletableFuture<Answer> answer = new CompletableFuture<>();
+
+            @Override
+            public CompletableFuture<Answer> answer() {
+                return answer;
+            }
+
+            @Override
+            public void confirm() {
+                confirmed.complete(null);
+            }
+
+            @Override
+            public void cancel() {}
+        };
+        DecidingDriver driver = startImpatiently(
+                SOUND,
+                (_, _) -> {
+                    started.complete(null);
+                    return endless;
+                },
+                (_, _) -> mayEnd.join());
+        started.join();
+
+        assertThat(confirmed).failsWithin(Duration.ofMillis(500));
+        mayEnd.complete(null);
+        assertThat(confirmed).succeedsWithin(Duration.ofMinutes(1));
+        driver.cancel();
+    }
+
+    /** Starts a check of the verdicts alone, with a patience of 1 s. */
+    private static DecidingDriver startImpatiently(String text, TaskRunner counts, Decider... inOrder) {
+        Deciders deciders = new Deciders(List.of(inOrder), Store.NONE, new MemoryPool(1));
         TaskRunner runner = new TaskRunner() {
             @Override
             public TaskRun start(byte[] task, CheckOptions options) {
-                throw new AssertionError("nothing is to be counted");
+                return counts.start(task, options);
             }
 
             @Override
@@ -377,19 +442,14 @@ class DecidingDriverTest {
         };
         DecidingDriver driver = new DecidingDriver(
                 JobLabel.of("model", "job", Duration.ZERO),
-                parsed,
+                parse(text),
                 VERDICTS_ONLY,
                 runner,
                 Runnable::run,
                 _ -> {},
                 Duration.ofSeconds(1));
         driver.start();
-        Result.Decided result = (Result.Decided) driver.result().join();
-
-        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.FOUND);
-        assertThat(result.undecided())
-                .isNotEmpty()
-                .allMatch(open -> open.message().contains("had only 1 s"));
+        return driver;
     }
 
     private Result check(String text, CheckOptions options, Decider... deciders) {

@@ -69,7 +69,9 @@ An exact loop cuts zones by its period. With a scan of 10, zones and diagrams to
 Products of two zones, which the prototype showed to be far faster there, are not built.
 
 At first, an automatic check of a line that takes 8 s was not counted in 60 s. The race between methods compared composition's states with the search's zones, and gave composition the lead.
-Beside zones, composition now shows no states, and gets its usual small share.
+Beside zones, composition now shows only its first state, and gets its usual small share.
+Showing none at all was a mistake, which a model found by timing 0.6.0 against this release. The race takes the time before the first state for preparation, and grants 0.8 s for it.
+In that time one timer of 60 s was composed whole, which earned five times as long to count its edges: 13 s of processor time, where 0.6.0 took 8 s. It now takes 6 s, and two small lines in milliseconds take about 1 s less. A line with 19 modes is unchanged.
 
 ## Properties
 

@@ -77,9 +77,12 @@ final class ComposingBudget implements Budget {
         return Longs.min(moments, countedStates, options.maxStates(), mostShownStates);
     }
 
-    /** The search beside it counts zones, whose cost says nothing about states. So states would promise a lead that it does not have. */
-    void showNoStates() {
-        mostShownStates = 0;
+    /**
+     * The search beside it counts zones, whose cost says nothing about states. So states would promise a lead that it does not have. The
+     * first one is still shown, since the time until then counts as preparation.
+     */
+    void showOnlyFirstState() {
+        mostShownStates = 1;
     }
 
     @Override

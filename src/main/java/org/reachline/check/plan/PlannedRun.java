@@ -251,7 +251,7 @@ final class PlannedRun implements TaskRun {
         ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
         if (options.method() == CheckOptions.Method.AUTO
                 && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {
-            budget.showNoStates();
+            budget.showOnlyFirstState();
         }
         budget.saveTo(checkpoints);
         composition = budget;

@@ -58,6 +58,18 @@ class ComposingBudgetTest {
     }
 
     @Test
+    void aCompositionBesideZonesShowsThatItsPreparationIsOverButPromisesNoLead() {
+        ComposingBudget budget =
+                new ComposingBudget(Plans.idleRun(), CheckOptions.DEFAULT, new TraceAllowance(Long.MAX_VALUE));
+        budget.showOnlyFirstState();
+        assertThat(budget.progress().states()).isZero();
+
+        budget.poll(1_000_000_000);
+
+        assertThat(budget.progress().states()).isOne();
+    }
+
+    @Test
     void aCompositionSeeksTracesOnlyForSoLongOnceItsVerdictsAreKnown() {
         PlannedRun run = Plans.idleRun();
         ComposingBudget budget = new ComposingBudget(run, CheckOptions.DEFAULT, new TraceAllowance(Integer.MIN_VALUE));

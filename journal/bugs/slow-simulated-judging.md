@@ -35,3 +35,6 @@ These were measured with the first two rules in the count too. That changed ever
 - Runs that move or save states on disk must again be 72 among the 1,200 alone. The 120 further seeds are a test of their own.
 - Nine of the 75 runs whose judging alone lacks memory must again run short. They always had: the count was read off the messages, and a single node sends none.
 - Words are also tested at exactly an owner's limit on disk.
+
+**Later:** The repair of searches changed the messages, and so what seed 100148 draws. Its last group became two owners on one node, for three on two nodes, and took 89 minutes. With fixed groups of two and of three nodes,
+release 0.6.0 takes 44 and 39 minutes and the new code 43 and 40, so nothing had become slower. That seed now runs without faults on those two groups, and must end within 48 minutes. Without the third rule it takes 49 on two nodes, and fails.

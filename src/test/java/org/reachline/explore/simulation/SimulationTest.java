@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -347,9 +348,23 @@ class SimulationTest {
     /** These seeds give each worker credit for a single batch. */
     @Test
     void judgingEndsWithinTheHourOnLittleCredit() {
-        Task task = withClaims(4 * 100_148);
-        assertRight(simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true));
         LongStream.of(100_161, 100_317).forEach(seed -> assertRight(simulate(seed, withClaims(seed), 0)));
+    }
+
+    /** The group is fixed, since the time depends on its memory. One that is drawn would change with every change of the protocol. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void judgingOnSeveralDisksEndsWithin48MinutesOnLittleCredit(int nodes) {
+        Task task = withClaims(4 * 100_148);
+        SearchSimulation world = new SearchSimulation(100_148, task, bytesPerState(task, 7), 3, true, true);
+        world.lastResort = true;
+        world.checkpointMillis = 200;
+
+        world.awaitRightOutcome(world.startCalmly(world.peers.subList(0, nodes), List.of()));
+
+        assertThat(Duration.ofNanos(world.timeline.nowNanos())).isLessThan(Duration.ofMinutes(48));
+        assertThat(world.limits.creditBytes()).isEqualTo(8);
+        assertThat(world.coverage.reached).contains(Coverage.Feature.JUDGED_ON_SEVERAL_DISKS);
     }
 
     @Test

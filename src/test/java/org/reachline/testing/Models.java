@@ -2,6 +2,8 @@ package org.reachline.testing;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -81,6 +83,24 @@ public final class Models {
               %s }""".formatted(wires(7));
 
     private Models() {}
+
+    /**
+     * Returns three counters from 0 to 7, whose steps swap and undo each other. Each of 27
+     * invariants fails in just one marking. Idle places make it too large for the plain encoding, whose states have no hints.
+     */
+    public static Model markedCounters() {
+        String idle = IntStream.range(0, 300).mapToObj(index -> "idle" + index).collect(Collectors.joining(", "));
+        String marks = IntStream.range(0, 27)
+                .mapToObj(mark -> "invariant mark%d : a.done != %d or b.done != %d or c.done != %d"
+                        .formatted(mark, mark % 3 * 2, mark / 3 % 3 * 2, mark / 9 * 2))
+                .collect(Collectors.joining("\n"));
+        return parse("""
+                module Counter { place left = 7, done  transition count : left -> done  transition undo : done -> left }
+                module Idle { place %s }
+                configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter  instance rest : Idle
+                %s }
+                """.formatted(idle, marks));
+    }
 
     public static Model parse(String text) {
         return ModelReader.read(sources(text));

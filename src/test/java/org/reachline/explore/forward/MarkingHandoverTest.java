@@ -87,11 +87,12 @@ class MarkingHandoverTest {
         assertThat(shareOf(divided)).isEqualTo(EXPECTED);
     }
 
-    /** Each owner keeps the numbers of its shards throughout, while the markings in them change hands twice. */
+    /** Markings change hands twice. If that is by another shard function, each owner keeps the numbers of its shards throughout. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void aRepairFiresAgainWhatOtherOwnersHaveVisitedUnderAnotherShardFunction(long seed) {
-        ShardMap map = deal(new SplittableRandom(seed), 0);
+    @ValueSource(booleans = {false, true})
+    void aRepairFiresAgainWhatOtherOwnersHaveVisitedSinceTheCheckpoint(boolean byAnotherFunction) {
+        SplittableRandom random = new SplittableRandom(1);
+        ShardMap map = deal(random, 0);
         List<Shards> owners = new ArrayList<>(newOwners(LOOP_SPACE, map));
         owners.getFirst().addEntries();
         deliverAll(owners);
@@ -101,7 +102,7 @@ class MarkingHandoverTest {
             ((ShardRepair) owner).noteCheckpoint();
             owner.snapshot().forEachRemaining(checkpoint::add);
         }
-        move(owners, new ShardMap(ShardMap.functionForFreeOwners(), map.owners()));
+        move(owners, byAnotherFunction ? new ShardMap(ShardMap.functionForFreeOwners(), map.owners()) : deal(random, 0));
         while (takeTurn(owners)) {}
         move(owners, map);
 

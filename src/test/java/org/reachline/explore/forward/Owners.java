@@ -7,11 +7,11 @@ import org.reachline.explore.shard.Shards;
 import org.reachline.states.graph.Tally;
 
 /** Drives some owners on the test's thread. An owner's index is its position in the list. */
-final class Owners {
+public final class Owners {
     private Owners() {}
 
     /** Each expands once. Returns whether any had something to expand. */
-    static boolean takeTurn(List<Shards> owners) {
+    public static boolean takeTurn(List<Shards> owners) {
         boolean any = false;
         for (Shards owner : owners) {
             any |= owner.expand();
@@ -20,7 +20,7 @@ final class Owners {
         return any;
     }
 
-    static void deliverAll(List<Shards> owners) {
+    public static void deliverAll(List<Shards> owners) {
         List<Runnable> deliveries = new ArrayList<>();
         for (Shards owner : owners) {
             while (owner.hasOutgoing()) {
@@ -35,7 +35,7 @@ final class Owners {
     }
 
     /** Returns the sum over all owners and configurations. */
-    static Tally tally(List<Shards> owners) {
+    public static Tally tally(List<Shards> owners) {
         List<Tally> all = new ArrayList<>();
         for (Shards owner : owners) {
             Optional<List<Tally>> tallies;

@@ -55,7 +55,14 @@ class RepairTest {
         FREE_SETS,
         ZONES,
         WORDS,
-        PACKED
+        PACKED,
+
+        /** Packed states of a task that is large enough for them to have hints. */
+        HINTED;
+
+        boolean isPacked() {
+            return this == PACKED || this == HINTED;
+        }
     }
 
     /** One search on five of the nodes. Only the tables of its survivors can save it work, since it has no checkpoints unless a test asks for them. */
@@ -67,21 +74,19 @@ class RepairTest {
         long attempts = 1;
 
         Search(Kind kind, long seed, Duration betweenCheckpoints) {
-            Task line = LongStream.iterate(1_000 * seed, next -> next + 1)
-                    .mapToObj(SmallLines::task)
-                    .filter(one -> PlainExplorer.explore(one).work().exploredStates() > 300)
-                    .findFirst()
-                    .orElseThrow();
-            Task task = kind == Kind.PACKED ? UntimedTasks.of(line).orElse(COUNTERS) : line;
+            this(kind, seed, betweenCheckpoints, taskOf(kind, seed));
+        }
+
+        Search(Kind kind, long seed, Duration betweenCheckpoints, Task task) {
             WorkLimits portions = new WorkLimits(8 << (seed % 4), 64 << (seed % 5));
             world = new SearchSimulation(seed, task, 0, NODES, false, kind == Kind.FREE_SETS);
             world.space = new SmallSpace(
-                    kind == Kind.PACKED
+                    kind.isPacked()
                             ? new PackedSpace(task, new PackedGraphs(task, Store.NONE), portions)
                             : new ClockSetSpace(task, portions),
                     1,
                     0,
-                    kind != Kind.PACKED && (kind == Kind.FREE_SETS || seed % 3 > 0),
+                    !kind.isPacked() && (kind == Kind.FREE_SETS || seed % 3 > 0),
                     (_, _) -> Optional.empty());
             if (kind == Kind.WORDS) {
                 world.space = world.space.beginningWith(WordEncodings.last());
@@ -99,6 +104,18 @@ class RepairTest {
 
         Search(Kind kind, long seed) {
             this(kind, seed, Duration.ofDays(1));
+        }
+
+        private static Task taskOf(Kind kind, long seed) {
+            if (kind == Kind.HINTED) {
+                return Task.of(Models.markedCounters());
+            }
+            Task line = LongStream.iterate(1_000 * seed, next -> next + 1)
+                    .mapToObj(SmallLines::task)
+                    .filter(one -> PlainExplorer.explore(one).work().exploredStates() > 300)
+                    .findFirst()
+                    .orElseThrow();
+            return kind == Kind.PACKED ? UntimedTasks.of(line).orElse(COUNTERS) : line;
         }
 
         /** The progress of such a search counts zones, and not states. */
@@ -282,6 +299,26 @@ class RepairTest {
                         Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT, Coverage.Feature.REPAIRED_WITHOUT_AN_UNREAD_FILE);
     }
 
+    /** Each finding has a single marking, which is looked at once. By the fault it may have moved, or be in a checkpoint. */
+    @Test
+    void aFindingOutlastsTheNodeThatMadeIt() {
+        Task marked = Task.of(Models.markedCounters());
+        Set<Coverage.Feature> reached = new HashSet<>();
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + 2L * SEEDS; seed++) {
+            Search search =
+                    new Search(Kind.WORDS, seed, seed % 2 == 0 ? Duration.ofMillis(300) : Duration.ofDays(1), marked);
+            search.runToPart(0.4);
+            int commits = seed % 2 == 0 ? search.world.catalog.commits() : -1;
+            if (search.runUntil(() -> search.world.catalog.commits() > commits) && search.runFor(1_000)) {
+                search.lose();
+                search.goOn();
+            }
+            search.finish();
+            reached.addAll(search.world.coverage.reached);
+        }
+        assertThat(reached).contains(Coverage.Feature.MOVED_WORDS, Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
+    }
+
     /** Owners on disk divide the states by another function, so the same numbers name other shards there. */
     @Test
     void aCheckpointThatWasSavedOnDiskGivesTheLostShardsAllTheirStates() {
@@ -330,7 +367,7 @@ class RepairTest {
                 search.goOn();
             }
             // Packed states are loaded all together, and the checkpoint has more of them.
-            assertThat(search.finish() || kind == Kind.PACKED || search.attempts == 1)
+            assertThat(search.finish() || kind.isPacked() || search.attempts == 1)
                     .as("seed %d", seed)
                     .isTrue();
         }

@@ -40,7 +40,7 @@ Their refiring computes every step anyway, so it counts each held state anew. Su
 
 **Hints.** The first design overlooked these. A packed state skips a step because its predecessor takes it (`Hints`), and that proof needs predecessors to be older than their successors.
 A lost predecessor could be found again *from* its successor, and each would leave the step to the other. So the repair expands all states of the lost shards without hints, until those shards are closed.
-By induction on the time of first insertion, every state that was ever stored is then back, and the remade ones rely on no predecessor. This is reasoned: no test has shown the cycle.
+By induction on the time of first insertion, every state that was ever stored is then back, and the remade ones rely on no predecessor. `PackedRepairTest` shows the cycle: with hints in the lost shards, it finds 64 states of 512.
 
 ## Options
 
@@ -72,6 +72,33 @@ Four costs remain. One newcomer loads a fifth of all states alone. A paused proc
 `RepairTest` loses any node, half of all batches, a second node in mid-repair and files of the checkpoint, for diagrams, zones, words and packed states. `SimulationTest` now musters after each of its faults.
 The first version gave wrong counts on 4 of 96 seeds. Its owners dropped all but lost shards' states until they first expanded, and a quicker owner's ordinary successors arrived before that. The filter now applies only to what is refired or loaded.
 
+## A second reading
+
+A model that had not written the repair checked the argument above against the code, for each kind of table and each moment of a fault. The argument holds. The code departed from it in two places, both only where lost shards are loaded from a checkpoint.
+
+| What was wrong | How it showed | Mend |
+|---|---|---|
+| A move marked only the shards that an owner gained as changed. If owners left their rounds and came back to them, a marking could grow with another owner and return to a shard number that its first owner had kept throughout. It was then not fired again. | **A wrong count**: 313,555 to 323,314 states for 334,385, in `MarkingHandoverTest`. It needs two changes of the shard function since the checkpoint, and then a loss. | Such a move marks all groups. |
+| A checkpoint says which owner's files have which shards. One that was saved on disk said so by the numbers of its own function, and a repair read them as those of the hash. It could skip files that it needed. | By reading. 38 simulated searches did not show it, since lost shards of a small group meet every owner's numbers. | Such a checkpoint has no index. |
+
+It then broke the repair on purpose, one line at a time, and ran the part of `RepairTest` that is meant for that line.
+
+| Left out | Noticed at first | Noticed now by |
+|---|---|---|
+| Sending batches again | Yes: the test did not end within 45 s | |
+| Counting a sender with a gap as lost | Yes | |
+| Expanding without hints | No. The simulated tasks were so small that their states had **no hints at all**. | `PackedRepairTest`. `RepairTest` has a kind with hints too. |
+| An owner's own sightings; those of the map; those of the checkpoint | No, three times. Many states met each goal. | `aFindingOutlastsTheNodeThatMadeIt`, whose findings have one marking each |
+| Marking gained groups as changed | No | `MarkingHandoverTest` |
+| Asking whether the survivors contain the checkpoint | No | Still none |
+
+Four local processes then searched with diagrams, words, zones and packed states, of 3e5 to 4e7 states, while one to three were killed or paused for 10 s. States, edges and findings were those of the calm runs. Four of the faults led to a repair, none of them from a checkpoint.
+
+`RepairTest` gave no wrong answer on 24 further seeds. On two of them, a suspended search did not go on with tables, which its test expects. In the one that was looked into, the only owner was the node that left.
+
+**A saved composition** was only read. Its key is the whole task. Its pieces are named by their digest, so two saves cannot mix. A partial count only adds reachable starting points, and a level that no longer fits is computed again.
+A complete count is trusted as it is. So a release that changes what a level's values mean, or mends a wrong count, must raise the number in its key.
+
 ## What still goes back to the checkpoint
 
 - A search on disk, one that was loaded from a kept graph, and one that has begun to judge properties, since that frees its tables.
@@ -81,6 +108,7 @@ The first version gave wrong counts on 4 of 96 seeds. Its owners dropped all but
 
 - **Blame.** Two losses under one search confined it to the nodes that are no members, which cost it half of its tables. The first four losses that hit other jobs too, or a group, no longer confine or pause it, and a search that gets
   beyond all earlier attempts is cleared without a checkpoint. My first try left those losses out of the record. Three tests then failed, since a flapping node was no longer shunned, and work that ends its nodes no longer given up.
+  A job's driver was still suspected after two losses. One that has only waited for its tasks for 15 s now gets the same four.
 - **Dead holders.** Each attempt waited anew for the holders of a checkpoint. The leader now says for how long each node has been away, and that counts as waiting.
 - **The rehash near the end.** An untimed search takes a new shard function only if its group grows by half, or if it stores at most 16 states for each pending one.
   That was not enough: a move between the same owners still stopped Kanban 8 for 2 s of 13, at 97% of its states. So a group is no longer balanced anew while its frontier has lately fallen below half of its greatest width. The longest stand in six searches was then 0.6 s.

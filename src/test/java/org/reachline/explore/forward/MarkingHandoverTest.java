@@ -102,7 +102,9 @@ class MarkingHandoverTest {
             ((ShardRepair) owner).noteCheckpoint();
             owner.snapshot().forEachRemaining(checkpoint::add);
         }
-        move(owners, byAnotherFunction ? new ShardMap(ShardMap.functionForFreeOwners(), map.owners()) : deal(random, 0));
+        move(
+                owners,
+                byAnotherFunction ? new ShardMap(ShardMap.functionForFreeOwners(), map.owners()) : deal(random, 0));
         while (takeTurn(owners)) {}
         move(owners, map);
 

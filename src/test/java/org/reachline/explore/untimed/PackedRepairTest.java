@@ -66,7 +66,11 @@ class PackedRepairTest {
         settle(owners);
         while (takeTurn(owners)) {}
         Share share = Owners.tally(owners)
-                .toShare(COUNTERS.model().configurations().getFirst().transitions().size());
+                .toShare(COUNTERS.model()
+                        .configurations()
+                        .getFirst()
+                        .transitions()
+                        .size());
         owners.forEach(Shards::close);
         return share;
     }

@@ -80,6 +80,7 @@ That model then used the product on the full factory, locally and on three node 
 | `status` showed no memory for the deciders. | Each search has an account of its own. | The progress shows the sum of those. |
 | The same model under another path, as `--against` may name it, was decided again: 3.2 s in place of 1.5 s for the small line. | The key held the files' names. The first guess, a job that ends before its walks, was wrong, and so was the second, sets whose order differs between processes. | The key leaves out files and lines, so a revision that only restores an earlier one, or edits comments, is a hit too. |
 | A stored pass that a count had contradicted passed the next `--verdicts-only` again. A count of under 5 s was not compared at all. Both were found by reading, and shown with a decider that lies. | The deciders had not started, and nothing withdrew their entry. | A count with a finding looks up the stored board. A contradiction is stored, and that model is counted from then on. A quick count without a finding still skips the look-up, since it can show no false pass. |
+| `--fail-fast` on a small faulty line in milliseconds counted it to the end, in 17 s. | Its two threads were never idle, so no walk ran. | With `--fail-fast` the deciders are needed after 5 s. It stops after 9 s, in one run on a busy machine. |
 
 One run of a night had lacked a verdict. It happened again in one of the three runs of 0.6.0 above, with "Index 0 out of bounds for length 0". That is the message of the interim answer without verdicts which b9c39362 mends, and a borrower reads such an answer every 2 s. No stack was kept, so the match is by the message alone.
 

@@ -131,7 +131,10 @@ final class DecidingDriver implements Job {
             });
         } else {
             startCount(false);
-            after(Math.min(COUNTS_HEAD_START_MILLIS, limitMillis / TIME_LIMIT_PER_HEAD_START), this::startDeciders);
+            // Whoever waits for the first finding gets it sooner from a walk than from a count that has lasted so long.
+            after(
+                    Math.min(COUNTS_HEAD_START_MILLIS, limitMillis / TIME_LIMIT_PER_HEAD_START),
+                    options.failFast() ? this::needDeciders : this::startDeciders);
         }
         if (options.timeLimitMillis() > 0) {
             after(limitMillis / TIME_LIMIT_PER_HEAD_START, this::needDeciders);

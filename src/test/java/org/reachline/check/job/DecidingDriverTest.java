@@ -386,7 +386,55 @@ class DecidingDriverTest {
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Void> confirmed = new CompletableFuture<>();
         CompletableFuture<Void> mayEnd = new CompletableFuture<>();
-        TaskRun endless = new TaskRun() {
+        DecidingDriver driver = startImpatiently(
+                SOUND,
+                (_, _) -> {
+                    started.complete(null);
+                    return endlessRun(confirmed);
+                },
+                (_, _) -> mayEnd.join());
+        started.join();
+
+        assertThat(confirmed).failsWithin(Duration.ofMillis(500));
+        mayEnd.complete(null);
+        assertThat(confirmed).succeedsWithin(Duration.ofMinutes(1));
+        driver.cancel();
+    }
+
+    @Test
+    void aCheckThatFailsFastNeedsItsDecidersThoughItsCountHasHadNoCore() {
+        CompletableFuture<Void> confirmed = new CompletableFuture<>();
+        TaskRunner runner = new TaskRunner() {
+            @Override
+            public TaskRun start(byte[] task, CheckOptions options) {
+                return endlessRun(new CompletableFuture<>());
+            }
+
+            @Override
+            public boolean hasDeciders() {
+                return true;
+            }
+
+            @Override
+            public TaskRun decide(ParsedModel model, CheckOptions options) {
+                return endlessRun(confirmed);
+            }
+        };
+        LocalJob job = new LocalJob(
+                "model",
+                "job",
+                Duration.ZERO,
+                Duration.ZERO,
+                () -> parse(LATE),
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000_000, true, 5_000));
+        job.begin(runner, Runnable::run);
+
+        assertThat(confirmed).succeedsWithin(Duration.ofMinutes(1));
+        job.cancel();
+    }
+
+    private static TaskRun endlessRun(CompletableFuture<Void> confirmed) {
+        return new TaskRun() {
             private final CompletableFuture<Answer> answer = new CompletableFuture<>();
 
             @Override
@@ -402,19 +450,6 @@ class DecidingDriverTest {
             @Override
             public void cancel() {}
         };
-        DecidingDriver driver = startImpatiently(
-                SOUND,
-                (_, _) -> {
-                    started.complete(null);
-                    return endless;
-                },
-                (_, _) -> mayEnd.join());
-        started.join();
-
-        assertThat(confirmed).failsWithin(Duration.ofMillis(500));
-        mayEnd.complete(null);
-        assertThat(confirmed).succeedsWithin(Duration.ofMinutes(1));
-        driver.cancel();
     }
 
     /** Starts a check of the verdicts alone, with a patience of 1 s. */

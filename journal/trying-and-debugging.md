@@ -54,6 +54,19 @@ that fails two steps before a deadlock then hid the deadlock's better explanatio
 
 That report had 749 lines, most of them one row and one message for each property and mode. Past 60 properties, the modes of one property now share a row: the clean factory has 15.
 
+## What a second model found
+
+It did not write this code, and tried to make a part pass for the whole.
+
+| Tried | Outcome |
+|---|---|
+| 221 generated models under five names each, and then whole on the same store | The findings were those of a fresh whole check, less what was left out. |
+| The proofs alone, without the walks that would refute an invariant first | None of 779 false invariants that were left out was proved, nor was any other false one. |
+| 600 random scripts of `simulate`, saved, replayed and loaded | All replayed, and loaded to the same state. |
+| The web page and `status` | **Wrong.** They counted a part as "ok", and the page called a deadlock that was left out a planned end. Such a job now has a standing and a mark of its own. |
+| `export --job` of a part | **Wrong.** It matched the result's rows to configurations by position, though some were left out. It now checks the whole model first. |
+| A sweep over the number of parts, down to 0 | The row said "ok" with the best times, since its trigger never came. A row that passes now names its kinds of warning. |
+
 ## What was checked by eye
 
 The diagrams were laid out by Graphviz, a chart was drawn by Chromium, and the grammar was run by `vscode-textmate` on a few lines. The extension was not loaded into VS Code itself.

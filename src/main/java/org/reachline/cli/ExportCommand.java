@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
@@ -126,7 +127,7 @@ final class ExportCommand implements Callable<Integer> {
             checkArgument(
                     !json || !outputs.useStandardOutput(),
                     "--json prints to standard output, so the graph and the markings need other files");
-            Checked checked = model == null ? awaitJob() : check(model, graphs, options);
+            Checked checked = model == null ? awaitJob(graphs, options) : check(model, graphs, options);
             if (json) {
                 spec.commandLine().getOut().println(Json.write(checked.result()));
             }
@@ -164,19 +165,29 @@ final class ExportCommand implements Callable<Integer> {
     private record Checked(Result result, Supplier<Sources> sources) {}
 
     private Checked check(Path file, GraphVenue graphs, CheckOptions options) {
+        return check(
+                file.toString(),
+                checks -> constants.addTo(blocks.addTo(checks.collect(file, blocks.libraries()))),
+                graphs,
+                options);
+    }
+
+    private Checked check(String name, Function<Checks, Sources> files, GraphVenue graphs, CheckOptions options) {
         try (Checks checks = graphs.open(options.keepingGraph(options.method()))) {
-            Supplier<Sources> sources =
-                    Suppliers.memoize(() -> constants.addTo(blocks.addTo(checks.collect(file, blocks.libraries()))));
-            return new Checked(ProgressLine.await(err(), checks.start(file.toString(), sources)), sources);
+            Supplier<Sources> sources = Suppliers.memoize(() -> files.apply(checks));
+            return new Checked(ProgressLine.await(err(), checks.start(name, sources)), sources);
         }
     }
 
-    private Checked awaitJob() throws IOException {
+    /** The result of a job with {@code --only} cannot mark the whole graph, so all of its model is checked. */
+    private Checked awaitJob(GraphVenue graphs, CheckOptions options) throws IOException {
         try (ClusterClient client = venue.connection().open();
                 JobWatcher watcher = new JobWatcher(client)) {
             Result result = ProgressLine.await(err(), watcher.await(CompletableFuture.completedFuture(job)));
             Sources sources = client.sources(requireNonNull(job));
-            return new Checked(result, () -> sources);
+            return sources.asked().only().isEmpty() || !(result instanceof Result.Complete)
+                    ? new Checked(result, () -> sources)
+                    : check(result.model(), _ -> sources.unconfined(), graphs, options);
         }
     }
 

@@ -114,7 +114,7 @@ final class ReplayCommand implements Callable<Integer> {
         try (ClusterClient client = connection.open()) {
             Sources sources = client.sources(job);
             return replay(
-                    sources.asking(sources.asked().confinedTo(List.of())),
+                    sources.unconfined(),
                     files.isEmpty()
                             ? TraceInput.of(chosenIn(client.result(job, Duration.ZERO)))
                             : TraceInput.read(files.getFirst()));

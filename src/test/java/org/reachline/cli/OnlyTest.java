@@ -24,6 +24,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.proof.Ladder;
 import org.reachline.testing.Models;
+import org.reachline.testing.ReservedPorts;
 import org.reachline.walk.WalkDecider;
 
 class OnlyTest {
@@ -149,6 +150,41 @@ class OnlyTest {
                         .err())
                 .contains("--new-only", "refuses --only");
         check(LINE, "--only", "lamp", "--against", folder.resolve("line.tnces")).expect(2);
+    }
+
+    @Test
+    void aClusterNeverPassesAPartOffAsTheWhole() throws Exception {
+        Path model = Files.writeString(folder.resolve("belt.tnces"), """
+                module Belt { place runs = 1, jammed  transition jam : runs[1, inf] -> jammed }
+                configuration Day { instance belt : Belt }
+                configuration Night { instance belt : Belt  invariant whole : belt.runs or belt.jammed }
+                initial Day
+                switch dusk : Day -> Night when belt.runs
+                """);
+        CommandRun.clusterUp(folder, 3, ReservedPorts.take(6)).expect(0);
+        try {
+            Path cluster = folder.resolve("cluster/cluster.json");
+            String job = CommandRun.of("check", model, "--cluster", cluster, "--json", "--only", "whole")
+                    .expect(0)
+                    .results()
+                    .getFirst()
+                    .job();
+            assertThat(CommandRun.of("status", "--cluster", cluster).expect(0).out())
+                    .contains("ok in what --only selects");
+            assertThat(CommandRun.of("check", model, "--cluster", cluster)
+                            .expect(1)
+                            .out())
+                    .contains("DEADLOCK");
+
+            Path whole = folder.resolve("whole.dot");
+            Path ofJob = folder.resolve("job.dot");
+            CommandRun.of("export", model, "--cluster", cluster, "-o", whole).expect(0);
+            CommandRun.of("export", "--job", job, "--cluster", cluster, "-o", ofJob)
+                    .expect(0);
+            assertThat(ofJob).hasSameTextualContentAs(whole);
+        } finally {
+            CommandRun.reachline(folder, "cluster", "down", "--data", "cluster");
+        }
     }
 
     @Test

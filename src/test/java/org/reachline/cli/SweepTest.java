@@ -82,6 +82,13 @@ class SweepTest {
     }
 
     @Test
+    void aValueAtWhichThePropertyIsNeverTriggeredIsNotPlainlyOk() throws IOException {
+        Files.writeString(model, "constant PARTS = 1\n" + PRESS.replace("up = 1", "up = PARTS"));
+        assertThat(check("--only", "cycle", "--set", "PARTS=0,1").expect(0).out())
+                .containsPattern("ok, but warns of vacuous_property\n +1 +2 +300ms +ok\n");
+    }
+
+    @Test
     void tracesAndSuitesAreNamedAfterTheirValues() throws IOException {
         Path junit = folder.resolve("report.xml");
         Path traces = folder.resolve("traces");

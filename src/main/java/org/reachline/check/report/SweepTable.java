@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
+import org.reachline.semantics.warning.Warning;
 
 /** One table for the results that a model has under several values of its constants. Not thread-safe. */
 public final class SweepTable {
@@ -91,6 +92,17 @@ public final class SweepTable {
                 .toList();
     }
 
+    /** A value at which a trigger never comes has the best times of all, and only a warning says why. */
+    private static String okWith(List<Warning> warnings) {
+        return warnings.isEmpty()
+                ? "ok"
+                : "ok, but warns of "
+                        + Wording.some(warnings.stream()
+                                .map(warning -> warning.kind().allowance().word())
+                                .distinct()
+                                .toList());
+    }
+
     private static String verdictOn(Result result) {
         List<String> findings =
                 Findings.of(result).stream().map(Finding::rule).distinct().toList();
@@ -99,7 +111,7 @@ public final class SweepTable {
             case Result.Pending pending ->
                 pending.status().word() + (pending.error() == null ? "" : ": " + pending.error());
             case Result.Judged judged
-            when findings.isEmpty() -> VerdictText.isClean(judged) ? "ok" : VerdictText.of(judged);
+            when findings.isEmpty() -> VerdictText.isClean(judged) ? okWith(judged.warnings()) : VerdictText.of(judged);
             default -> "FAILS " + Wording.some(findings);
         };
     }

@@ -23,6 +23,9 @@ import org.reachline.model.language.text.Allowance;
 
 /** Puts what was found into a few words. */
 public final class VerdictText {
+    /** The verdict on a check with {@code --only} that has found nothing. */
+    public static final String OK_IN_PART = "ok in what --only selects";
+
     private static final int NAMED_PROPERTIES = 5;
 
     private VerdictText() {}
@@ -130,7 +133,7 @@ public final class VerdictText {
             return String.join(", ", findings);
         }
         if (result.leftOut() != null) {
-            return "ok in what --only selects";
+            return OK_IN_PART;
         }
         return result.configurations().stream().anyMatch(ConfigurationVerdict::hasDeadlock)
                 ? "ok, no deadlock but a planned end, and no violated invariant"

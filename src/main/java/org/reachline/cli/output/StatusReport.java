@@ -134,7 +134,7 @@ public final class StatusReport {
     }
 
     private static String settings(JobSummary job) {
-        Questions asked = Objects.requireNonNullElse(job.questions(), Questions.NONE);
+        Questions asked = asked(job);
         return Stream.concat(
                         asked.constants().entrySet().stream()
                                 .map(constant -> " --set " + constant.getKey() + "=" + constant.getValue()),
@@ -169,6 +169,13 @@ public final class StatusReport {
         if (!job.findings().isEmpty()) {
             return ", FINDINGS: " + Wording.some(job.findings()) + undecided;
         }
-        return job.status().hasVerdicts() && undecided.isEmpty() && job.error() == null ? ", ok" : undecided;
+        if (!job.status().hasVerdicts() || !undecided.isEmpty() || job.error() != null) {
+            return undecided;
+        }
+        return asked(job).only().isEmpty() ? ", ok" : ", " + VerdictText.OK_IN_PART;
+    }
+
+    private static Questions asked(JobSummary job) {
+        return Objects.requireNonNullElse(job.questions(), Questions.NONE);
     }
 }

@@ -105,6 +105,11 @@ public record Sources(
         return lines.isEmpty() ? this : asking(asked().withBlockOptions(lines));
     }
 
+    /** Returns the same model without {@code --only}. */
+    public Sources unconfined() {
+        return asking(asked().confinedTo(List.of()));
+    }
+
     public Questions asked() {
         return Objects.requireNonNullElse(questions, Questions.NONE);
     }

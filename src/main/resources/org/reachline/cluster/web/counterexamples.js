@@ -85,8 +85,9 @@ function besides(job, result) {
   const failures = propertyFailures(result).map(({ finding }) => finding);
   const whole = ofWholeModel(failures, result.configurations);
   const open = result.undecided?.map(undecidedName) ?? [];
+  const nothing = result.left_out ? "The rest of it was not checked." : "Nothing was found in it.";
   return [
-    ...(whole.length ? ["See how it fails: ", findingLinks(job, whole, MOST_LINKS)] : ["Nothing was found in it."]),
+    ...(whole.length ? ["See how it fails: ", findingLinks(job, whole, MOST_LINKS)] : [nothing]),
     open.length ? ` Left undecided: ${someNames(open)}.` : "",
   ];
 }

@@ -33,6 +33,7 @@ import {
 } from "./verdicts.js";
 
 const MOST_LINKS = 12;
+const ONLY_A_PART = "Only a part of this model was checked. What --only left out is listed below, and may fail.";
 
 export function jobView(root, job, choice) {
   const notice = element("p", { role: "alert" });
@@ -73,6 +74,7 @@ export function jobView(root, job, choice) {
       element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
       asksQuery ? query(listed.questions?.query ?? "", result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
+      result.left_out ? element("p", { id: "partial" }, element("strong", {}, ONLY_A_PART)) : "",
       result.against ? comparison(job, result.against, listed?.judgement) : "",
       result.progress ? progress(result.progress) : "",
     );
@@ -89,6 +91,8 @@ export function jobView(root, job, choice) {
       ...section("Undecided", result.undecided, () => undecided(job, result)),
       ...section("Properties", result.properties, () => properties(job, result)),
       ...section("Configurations", result.configurations, () => configurations(job, result)),
+      ...section("Configurations left out", result.left_out?.configurations, list),
+      ...section("Requirements left out", result.left_out?.requirements, list),
       ...section("Warnings that only a count can settle", result.unjudged_warnings, () =>
         list(result.unjudged_warnings),
       ),
@@ -99,7 +103,7 @@ export function jobView(root, job, choice) {
 }
 
 function section(title, items, content) {
-  return items?.length ? [element("h2", {}, title), element("div", { className: "scroll" }, content())] : [];
+  return items?.length ? [element("h2", {}, title), element("div", { className: "scroll" }, content(items))] : [];
 }
 
 function totals({ status, states, edges, work }) {

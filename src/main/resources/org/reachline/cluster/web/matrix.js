@@ -8,7 +8,7 @@ import { findingLinks, isPending, judgeOfListed, needsALook, ofWholeModel, VERDI
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
 const MOST_LINKS = 3;
-const WORST_FIRST = ["deadlock", "violated", "property", "whole", "undecided", "known", "ok", "unentered"];
+const WORST_FIRST = ["deadlock", "violated", "property", "whole", "undecided", "known", "partial", "ok", "unentered"];
 
 export function legend() {
   const entries = Object.entries(VERDICTS).map(([kind, { sign, words }]) =>
@@ -86,6 +86,8 @@ function status(job) {
       return badge("violated", remarks(job.against));
     case "uncompared":
       return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
+    case "partial":
+      return badge("partial", "only a part checked");
     case "fine":
       return hasFindings(job) ? badge("known", "nothing new") : badge("ok", "ok");
     default:

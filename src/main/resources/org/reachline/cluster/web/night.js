@@ -113,6 +113,7 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
       ifAny("warned", "with new warnings, grown values or no old verdict", "violated"),
       compared ? ifAny("uncompared", "with findings, not compared", "deadlock") : "",
       tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
+      ifAny("partial", "ok in a part, with --only", "partial"),
       ifAny("query", "from a query", ""),
       tile(number(total("running")), "running"),
       tile(number(total("queued")), "queued"),

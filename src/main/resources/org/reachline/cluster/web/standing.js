@@ -1,6 +1,6 @@
 // Where a revision stands as a whole. The server judges a comparison, by the code that the command line uses.
 import { modelTime } from "./dom.js";
-import { findingsIn, isPending } from "./verdicts.js";
+import { findingsIn, isPartial, isPending } from "./verdicts.js";
 
 // What the job of a query leaves undecided, whatever its status.
 export const OF_QUERY = "properties (the job is a query)";
@@ -15,7 +15,7 @@ export function standing(job) {
   if (status === "decided" && job.error && !hasFindings(job)) return "unanswered";
   if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
   if (job.undecided?.length && !against?.new.length) return "undecided";
-  if (!against) return "fine";
+  if (!against) return isPartial(job) ? "partial" : "fine";
   if (judgement.verdict !== "nothing_new") return judgement.verdict;
   return judgement.reason ? "warned" : "fine";
 }
@@ -38,7 +38,7 @@ export function hasFindings(job) {
 }
 
 export function needsAttention(job) {
-  return !isPending(job) && !["fine", "query"].includes(standing(job));
+  return !isPending(job) && !["fine", "partial", "query"].includes(standing(job));
 }
 
 // Says why a compared job is worth a look, with the first detail of each kind.

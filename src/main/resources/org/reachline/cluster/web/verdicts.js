@@ -6,6 +6,7 @@ const MOST_NAMES = 5;
 
 export const VERDICTS = {
   ok: { sign: "✓", words: "ok" },
+  partial: { sign: "½", words: "ok in what --only selects" },
   deadlock: { sign: "D", words: "deadlock" },
   violated: { sign: "I", words: "invariant violated" },
   property: { sign: "P", words: "property fails" },
@@ -17,6 +18,11 @@ export const VERDICTS = {
 
 export function isPending(job) {
   return job.status === "queued" || job.status === "running";
+}
+
+// Whether a listed job was confined by --only, and so passes no configuration as a whole.
+export function isPartial(job) {
+  return job.questions?.only?.length > 0;
 }
 
 export function findingName({ kind, configuration, invariant, property, subject }) {
@@ -110,8 +116,10 @@ export function someNames(names) {
 }
 
 // Returns a function that says how to show a configuration of a listed job, and the finding that it leads to.
-export function judgeOfListed({ findings, verdicts, against, undecided = [] }) {
-  const context = { failures: findings, whole: ofWholeModel(findings, verdicts), against, undecided };
+export function judgeOfListed(job) {
+  const { findings, verdicts, against, undecided = [] } = job;
+  const whole = ofWholeModel(findings, verdicts);
+  const context = { failures: findings, whole, against, undecided, partial: isPartial(job) };
   return (configuration) => judge(configuration, context);
 }
 
@@ -121,16 +129,18 @@ export function judgeOfResult(result) {
     verdicts: result.configurations ?? [],
     against: result.against,
     undecided: result.undecided?.map(undecidedName),
+    questions: { only: result.left_out?.only },
   });
 }
 
 // A property of the whole model may fail in any configuration that is entered, so none of them is then ok.
-function judgeWithoutFindings(configuration, { whole, against, undecided }) {
+function judgeWithoutFindings(configuration, { whole, against, undecided, partial }) {
   if (undecided.some((name) => bearsOn(name, configuration))) return { kind: "undecided", ...VERDICTS.undecided };
   if (mayBeEntered(configuration) && whole.length) {
     const kind = whole.some((finding) => needsALook(finding, against)) ? "whole" : "known";
     return { kind, sign: VERDICTS.whole.sign, words: `${VERDICTS.whole.words} ${someNames(whole)}` };
   }
+  if (mayBeEntered(configuration) && partial) return { kind: "partial", ...VERDICTS.partial };
   const kind = mayBeEntered(configuration) ? "ok" : "unentered";
   return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };
 }

@@ -97,6 +97,24 @@ class HonestPageTest {
     }
 
     @Test
+    void aJobThatCheckedOnlyAPartHasNoTickAndSaysWhatItLeftOut() {
+        Sources pusher = Models.sources(Models.PUSHER);
+        add("job", pusher.asking(pusher.asked().confinedTo(List.of("held_out in Slow"))));
+
+        open("");
+        assertThat(find(".matrix tbody .badge").getText()).isEqualTo("only a part checked");
+        assertThat(find(".matrix .mark").getText()).isEqualTo("½");
+        assertThat(find(".tiles").getText()).containsPattern("0\\s+ok\\s+1\\s+ok in a part");
+
+        find(".matrix .mark").click();
+        assertThat(find("#partial").getText()).startsWith("Only a part of this model was checked");
+        assertThat(find(".configurations .badge").getText()).isEqualTo("ok in what --only selects");
+        assertThat(find("body").getText())
+                .contains("Configurations left out\nFast", "Requirements left out", "\ndeadlock")
+                .doesNotContain("planned end", "Nothing was found");
+    }
+
+    @Test
     void timesAreShownInTheModelsUnit() {
         add("job", Models.sources("""
                 unit 10ms

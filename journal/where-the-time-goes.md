@@ -9,35 +9,35 @@ With seed 41, 209 of the 301 texts differ, and 25 revisions have a planted bug. 
 
 Each column is one run. Processor time is from the kernel's counters, by thread for the compiler and the collector. Pauses are from the JVM's log.
 
-| | One `check`, seed 41 | Four nodes of 8 cores, seed 41 |
-|---|---|---|
-| Commit | 53892ca3, nearly, with a profiler on | 645374dc |
-| **The night** (target: 600 s) | **175 s** | **206 s** |
-| The limit | 95 s | 83 s |
-| Half of the revisions had ended | 95 s | 95 s |
-| 90% | 136 s | 143 s |
-| 99% | 158 s | 174 s |
-| The last | 173 s | 203 s |
-| Up to the 90%, the cores were: checking | 64% | 52% |
-| collecting | 9% | 18% |
-| compiling | 1% | 3% |
-| in the kernel, which includes sending | 6% | 8% |
-| waiting for the disk | 0.1% | 0.1% |
-| idle | 20% | 19% |
-| Each process stood still for the collector | 27 s | 56 s |
-| Resident memory at most | 33 GB | 83 GB |
-| Without a planted bug: all holds | 268 | 268 |
-| Without a planted bug: wholly decided, with a failure | 7 | 7 |
-| With a planted bug: refuted | 25 of 25 | 25 of 25 |
-| Of those, with verdicts open after their 60 s | 9 | 9 |
+| | One `check`, seed 41 | Four nodes of 8 cores, seed 41 | One `check`, seed 77, not tuned on |
+|---|---|---|---|
+| Commit | 53892ca3, nearly, with a profiler on | 645374dc | 70c49108 |
+| **The night** (target: 600 s) | **175 s** | **206 s** | **162 s** |
+| The limit | 95 s | 83 s | 89 s |
+| Half of the revisions had ended | 95 s | 95 s | 64 s |
+| 90% | 136 s | 143 s | 107 s |
+| 99% | 158 s | 174 s | 143 s |
+| The last | 173 s | 203 s | 161 s |
+| Up to the 90%, the cores were: checking | 64% | 52% | 65% |
+| collecting | 9% | 18% | 10% |
+| compiling | 1% | 3% | 1% |
+| in the kernel, which includes sending | 6% | 8% | 6% |
+| waiting for the disk | 0.1% | 0.1% | 0.1% |
+| idle | 20% | 19% | 17% |
+| Each process stood still for the collector | 27 s | 56 s | 29 s |
+| Resident memory at most | 33 GB | 83 GB | 33 GB |
+| Without a planted bug: all holds | 268 | 268 | 255 |
+| Without a planted bug: wholly decided, with a failure | 7 | 7 | 8 |
+| With a planted bug: refuted | 25 of 25 | 25 of 25 | 37 of 37 |
+| Of those, with verdicts open after their 60 s | 9 | 9 | 11 |
 
 **The limit** is the processor time in user mode, less that of the collector and the compiler, divided by 32. It is what these algorithms would need with perfect balance and
 no overhead, and no bound on better ones. It includes what the faulty revisions spend in their 60 s.
 
-The 7 are all the revisions with the requirement `hot_part`, which is really false: a jammed oven need never be acknowledged. We replayed one of those traces.
+The 7 and the 8 are revisions with the requirement `hot_part`, which is really false: a jammed oven need never be acknowledged. We replayed one of those traces.
 
 **Waiting** is mostly for the collector. A pause stops all 32 threads, and the collector keeps only about half of the cores busy: 27 s of pauses are 860 core-seconds, of which it used 407.
-The rest of the idle time was not traced. Threads took under 3 s in all to reach those pauses in each node.
+The rest of the idle time was not traced. To reach those pauses, the threads took 0.2 s in all with seed 77, and 10 s in the four nodes together.
 
 | Part, by samples of the first column | Share |
 |---|---|
@@ -50,8 +50,23 @@ The rest of the idle time was not traced. Threads took under 3 s in all to reach
 | Parsing | 1.6% |
 | Replaying failures | 1.2% |
 
-**The last were last because they were faulty.** Every revision that was wholly decided had ended after 146 s, or 152 s on the nodes. The last three had a planted bug, came late in the order, and then used their 60 s
-on verdicts that stayed open. Meanwhile 5 to 10 cores were busy.
+**The last were last because they were faulty.** Every revision without a planted bug had ended after 146, 152 and 116 s. The three to six that ended later had one, came late in the order, and then took up to 60 s
+for their other verdicts. Meanwhile 5 to 18 cores were busy. What stays open is the takt beside a lost event, and `live`, deadlocks and waits behind a false alarm or a part that has fallen off.
+
+## The other targets
+
+These are at 70c49108 with seed 77, side by side on cores of their own, but for the last row.
+
+| Work | Measured | Target |
+|---|---|---|
+| The first plant, cold, one core | 16.7, 16.9 and 17.6 s; 0.53 GB | 30 s and 2 GB: met |
+| An edit, 8 cores, by command | Median 5.2 s of 7, and at most 6.1. With seed 41: 5.4 s of 12, and at most 6.1. | Median 5 s: missed |
+| The same on a running node | Median 4.1 s of 8, and at most 4.5. With seed 41: 4.2 s of 13, of which one faulty revision took 62 s. | Median 5 s, nine in ten within 60 s: met, on these few |
+| Six planted bugs, three times each, with `--fail-fast` on 8 cores | Median 2.1 s, from 1.7 to 2.4 | 2 s: missed. Parsing and walking take 0.2 s in a warm JVM. |
+| Six ovens that can all jam, 32 cores | **32 verdicts open** at a time limit of 520 s, with 13 cores busy on average, and a heap at its 32 GB | 600 s: not met. The last 80 s were not run. |
+
+Four ovens also had 32 verdicts open after 60 s on 8 cores, at an earlier commit. We did not look at which they are.
+Each search of the proofs runs on one core, and each oven multiplies its markings by about six, so more cores will not decide six ovens.
 
 ## How it got there
 
@@ -82,7 +97,7 @@ These are the bounds that are left after 2e6 moves in 8 series, on one revision.
 | All three (chosen) | 4, 7, 7, 7, 10 |
 | The last two, in all modes | 10, 11, 12, 15 |
 
-The price is that about 9% of a night's times are shown as `at most`, with those of the faulty revisions. No verdict depends on it.
+The price is that 5 to 9% of a night's times are shown as `at most`, with those of the faulty revisions. No verdict depends on it.
 
 ### Wrong guesses
 

@@ -110,6 +110,21 @@ class BlockExecutionTest {
     }
 
     @Test
+    void allThatFollowsAnEventAndAnAmpersandIsItsGuardUnlessItNamesAnotherEvent() throws IOException {
+        for (String condition : new String[] {"A & N > 5 OR N = 0", "A & N > 5 OR INIT & N = 0"}) {
+            Path block = new BlockXml("Old")
+                    .in("INIT", "A")
+                    .vars("Output", "N INT")
+                    .on(condition, "N := 1;")
+                    .write(folder, "fbt");
+
+            assertThat(commands.holds("AX Old.N == " + (condition.contains("INIT") ? 1 : 0), block))
+                    .as(condition)
+                    .isTrue();
+        }
+    }
+
+    @Test
     void anAdapterCarriesEventsAndDataBothWays() throws IOException {
         new BlockXml("Link").in("ANSWER").out("ASK Q").vars("Output", "Q INT").write(folder, "adp");
         new BlockXml("Asker")

@@ -130,8 +130,10 @@ final class BlockBuilder {
         List<String> with = declaration.all("With").stream()
                 .map(variable -> StLexer.upper(variable.get("Var")))
                 .toList();
-        (isInput ? block.eventInputs : block.eventOutputs)
-                .put(declaration.key(), new Event(block, declaration.name(), isInput, with, declaration.location()));
+        Event event = new Event(block, declaration.name(), isInput, with, declaration.location());
+        if ((isInput ? block.eventInputs : block.eventOutputs).put(declaration.key(), event) != null) {
+            throw declaration.error("the event " + declaration.name() + " is declared twice");
+        }
     }
 
     private Variable declare(Block block, XmlNode declaration, @Nullable XmlNode parameter) {

@@ -41,7 +41,11 @@ final class BodyCompiler implements StNames {
             standardFunction();
             return;
         }
-        body.get().all("Algorithm").forEach(algorithm -> algorithms.put(algorithm.key(), algorithm));
+        for (XmlNode algorithm : body.get().all("Algorithm")) {
+            if (algorithms.put(algorithm.key(), algorithm) != null) {
+                throw algorithm.error("the algorithm " + algorithm.name() + " is declared twice");
+            }
+        }
         if (block.kind == Block.Kind.BASIC) {
             block.ecc = ecc(body.get());
         } else {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
@@ -70,12 +71,31 @@ public final class StExpressions {
                 var _ = tokens.take();
             }
             StTerm occurs = new StTerm(DataType.BOOL, store -> store.get(event.get()), location);
-            condition = bracketed ? StOperators.binary("AND", occurs, bracketedGuard(), location) : continued(occurs);
+            if (bracketed) {
+                condition = StOperators.binary("AND", occurs, bracketedGuard(), location);
+            } else if (!namesFurtherEvent() && tokens.accept("&")) {
+                // 4diac takes all that follows for the guard, even an OR.
+                condition = StOperators.binary("AND", occurs, expression(), location);
+            } else {
+                condition = continued(occurs);
+            }
         } else {
             condition = bracketed ? bracketedGuard() : expression();
         }
         tokens.expectEnd();
         return condition;
+    }
+
+    private boolean namesFurtherEvent() {
+        for (int ahead = 0; !tokens.peek(ahead).isEmpty(); ahead++) {
+            String name = tokens.peek(ahead);
+            String whole = tokens.peek(ahead + 1).equals(".") ? name + "." + tokens.peek(ahead + 2) : name;
+            if (names.event(whole).isPresent() && names.variable(whole).isEmpty()) {
+                return true;
+            }
+            ahead += whole.equals(name) ? 0 : 2;
+        }
+        return false;
     }
 
     private StTerm bracketedGuard() {
@@ -154,8 +174,9 @@ public final class StExpressions {
             return StOperators.not(tokens.nested(this::unary), location);
         }
         if (tokens.at("-", "+")) {
-            StTerm zero = StTerm.constant(DataType.ANY_INT, StValue.ZERO, location);
-            return StOperators.binary(tokens.take(), zero, tokens.nested(this::unary), location);
+            boolean negates = tokens.take().equals("-");
+            StTerm operand = tokens.nested(this::unary);
+            return negates ? StOperators.negated(operand, location) : operand;
         }
         if (tokens.accept("(")) {
             StTerm term = inner();
@@ -256,8 +277,12 @@ public final class StExpressions {
                         ? unsupportedCall(dotted, location)
                         : new ModelException(location, "the name " + name + " is not declared"));
         if (variable.cells().isEmpty()) {
-            skipSelectors();
-            return new Access(variable, _ -> Optional.empty(), false, -1, own.isEmpty());
+            Consumer<CellStore> check = untrackedSelectors(variable, location);
+            Function<CellStore, Optional<Cell>> none = store -> {
+                check.accept(store);
+                return Optional.empty();
+            };
+            return new Access(variable, none, false, -1, own.isEmpty());
         }
         Long firstIndex = variable.firstIndex();
         if (firstIndex == null || !tokens.accept("[")) {
@@ -268,10 +293,7 @@ public final class StExpressions {
         tokens.expect("]");
         Function<CellStore, Optional<Cell>> element = store -> {
             long number = store.number(index.code().apply(store), "an index", location);
-            if (number < firstIndex || number >= firstIndex + variable.cells().size()) {
-                throw new RuntimeFault(
-                        RuntimeFault.Kind.BAD_INDEX, variable.name() + " has no element " + number, location);
-            }
+            variable.requireElement(number, location);
             return Optional.of(variable.cells().get((int) (number - firstIndex)));
         };
         return new Access(variable, element, false, bit(), own.isEmpty());
@@ -290,18 +312,27 @@ public final class StExpressions {
         return Integer.parseInt(number);
     }
 
-    /** Passes the members and indices of a variable that is not tracked. */
-    private void skipSelectors() {
+    /** Reads the members and indices of a variable that is not tracked. Returns what checks its first index, if the bounds are known. */
+    private Consumer<CellStore> untrackedSelectors(Variable variable, Location location) {
+        boolean isBounded = variable.bounds() != null && tokens.at("[");
+        List<StTerm> indices = new ArrayList<>();
         while (tokens.at(".", "[")) {
             if (tokens.take().equals(".")) {
                 var _ = tokens.accept("%");
                 var _ = tokens.take();
             } else {
                 do {
-                    var _ = inner();
+                    indices.add(inner());
                 } while (tokens.accept(","));
                 tokens.expect("]");
             }
         }
+        return store -> {
+            List<StValue> values =
+                    indices.stream().map(index -> index.code().apply(store)).toList();
+            if (isBounded) {
+                variable.requireElement(store.number(values.getFirst(), "an index", location), location);
+            }
+        };
     }
 }

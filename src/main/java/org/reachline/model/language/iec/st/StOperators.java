@@ -38,8 +38,17 @@ public final class StOperators {
     private static final Map<String, Integer> ARGUMENTS = Map.of(
             "NOT", 1, "MOVE", 1, "ABS", 1, "SEL", 3, "LIMIT", 3, "SHL", 2, "SHR", 2, "ROL", 2, "ROR", 2, "MUX", 3);
 
+    private static final String ELEMENTARY = "BOOL|L?TIME|U?[SDL]?INT|BYTE|[DL]?WORD|L?REAL|W?STRING";
+
+    /** Other names of this form, such as BCD_TO_INT or a user's RAW_TO_INT, do more than change the type. */
+    private static final Pattern CONVERSION =
+            Pattern.compile("(?:(?:%s|W?CHAR|L?DATE|L?TOD|L?DT)_)?TO_(?:%s)".formatted(ELEMENTARY, ELEMENTARY));
+
     /** 4diac's functions that give a time as a number. */
     private static final Pattern IN_UNIT = Pattern.compile("TIME_IN_(S|MS|US|NS)_TO_(U?LINT|LREAL)");
+
+    private static final StValue UNKNOWN_UNIT =
+            new StValue.Untracked("a conversion between a time and a number, whose unit differs between runtimes");
 
     private StOperators() {}
 
@@ -50,7 +59,7 @@ public final class StOperators {
                 || OF_REALS.contains(name)
                 || OF_STRINGS.contains(name)
                 || IN_UNIT.matcher(name).matches()
-                || name.matches("([A-Z]+_)?TO_(BOOL|L?TIME|U?[SDL]?INT|BYTE|[DL]?WORD|L?REAL|W?STRING)");
+                || CONVERSION.matcher(name).matches();
     }
 
     public static boolean isComparison(String function) {
@@ -59,6 +68,9 @@ public final class StOperators {
 
     static StTerm not(StTerm operand, Location location) {
         DataType type = operand.type();
+        if (type.isGeneric() && operand.literal().isPresent()) {
+            return StTerm.inverted(operand.literal().get(), location);
+        }
         return new StTerm(
                 type,
                 store -> {
@@ -70,14 +82,25 @@ public final class StOperators {
                 location);
     }
 
-    static StTerm binary(String operator, StTerm left, StTerm right, Location location) {
-        DataType common = wider(left.type(), right.type());
+    /** A negated literal is a literal. */
+    static StTerm negated(StTerm operand, Location location) {
+        DataType type = operand.type();
+        return operand.literal()
+                .map(number -> StTerm.constant(type, type.fit(-number), location))
+                .orElseGet(() ->
+                        binary("-", StTerm.constant(DataType.ANY_INT, StValue.ZERO, location), operand, location));
+    }
+
+    static StTerm binary(String operator, StTerm leftAsWritten, StTerm rightAsWritten, Location location) {
+        DataType common = wider(leftAsWritten.type(), rightAsWritten.type());
+        StTerm left = leftAsWritten.usedAs(common);
+        StTerm right = rightAsWritten.usedAs(common);
         DataType operands = left.exceeds(common) || right.exceeds(common) ? DataType.ANY_INT : common;
         if (operator.equals("**") || !operands.isTracked()) {
             DataType untracked = operands.isTracked() ? DataType.named("REAL") : operands;
             return untrackedOf(
                     COMPARISONS.contains(operator) ? DataType.BOOL : untracked,
-                    untracked,
+                    untracked.untracked(),
                     List.of(left, right),
                     location);
         }
@@ -116,7 +139,15 @@ public final class StOperators {
         if (one.isGeneric() || other.isGeneric()) {
             return one.isGeneric() ? other : one;
         }
-        return other.equals(DataType.TIME) || other.bits() > one.bits() ? other : one;
+        if (one.equals(DataType.TIME) || other.equals(DataType.TIME)) {
+            return DataType.TIME;
+        }
+        if (one.signed() == other.signed()) {
+            return other.bits() > one.bits() ? other : one;
+        }
+        // The least signed type that holds the values of both.
+        int bits = one.signed() ? Math.max(one.bits(), 2 * other.bits()) : Math.max(other.bits(), 2 * one.bits());
+        return DataType.named(bits <= 8 ? "SINT" : bits <= 16 ? "INT" : bits <= 32 ? "DINT" : "LINT");
     }
 
     private static LongBinaryOperator operation(String operator) {
@@ -144,14 +175,14 @@ public final class StOperators {
     }
 
     /** The arguments are still evaluated, since that may fail. */
-    private static StTerm untrackedOf(DataType type, DataType cause, List<StTerm> arguments, Location location) {
+    private static StTerm untrackedOf(DataType type, StValue result, List<StTerm> arguments, Location location) {
         return new StTerm(
                 type,
                 store -> {
                     for (StTerm argument : arguments) {
                         var _ = argument.code().apply(store);
                     }
-                    return cause.untracked();
+                    return result;
                 },
                 location);
     }
@@ -160,7 +191,7 @@ public final class StOperators {
     static StTerm call(String name, List<StTerm> arguments, Location location) {
         if (OF_REALS.contains(name) || OF_STRINGS.contains(name)) {
             DataType type = DataType.named(OF_REALS.contains(name) ? "REAL" : "STRING");
-            return untrackedOf(type, type, arguments, location);
+            return untrackedOf(type, type.untracked(), arguments, location);
         }
         String operator = OPERATORS.get(name);
         int wanted = operator == null ? ARGUMENTS.getOrDefault(name, 1) : 2;
@@ -194,8 +225,15 @@ public final class StOperators {
                         first.type());
             case "ROL", "ROR" -> rotated(first, arguments.get(1), name.equals("ROL"));
             case "MUX" -> multiplexed(first, arguments.subList(1, arguments.size()));
-            default -> converted(first, DataType.named(name.substring(name.lastIndexOf('_') + 1)));
+            default -> conversion(first, DataType.named(name.substring(name.lastIndexOf('_') + 1)));
         };
+    }
+
+    /** Runtimes differ in the unit in which a time becomes a number, or a number a time. */
+    private static StTerm conversion(StTerm term, DataType type) {
+        return term.type().equals(DataType.TIME) == type.equals(DataType.TIME)
+                ? converted(term, type)
+                : untrackedOf(type, UNKNOWN_UNIT, List.of(term), term.location());
     }
 
     private static StTerm inUnit(StTerm time, String unit) {
@@ -249,6 +287,6 @@ public final class StOperators {
     private static StTerm converted(StTerm term, DataType type) {
         return type.isTracked()
                 ? new StTerm(type, store -> type.fit(term.look(store)), term.location())
-                : untrackedOf(type, type, List.of(term), term.location());
+                : untrackedOf(type, type.untracked(), List.of(term), term.location());
     }
 }

@@ -125,6 +125,7 @@ public final class StStatements {
         }
         List<Cell> cells = target.variable().cells();
         return store -> {
+            var _ = target.cell().apply(store); // An index may be out of bounds.
             List<StValue> results =
                     values.stream().map(value -> value.code().apply(store)).toList();
             for (int index = 0; index < cells.size(); index++) {
@@ -136,7 +137,8 @@ public final class StStatements {
         };
     }
 
-    private static Code assign(Access target, StTerm value) {
+    private static Code assign(Access target, StTerm written) {
+        StTerm value = written.usedAs(target.bit() < 0 ? target.variable().type() : DataType.BOOL);
         return store -> {
             StValue result = value.code().apply(store);
             target.cell()
@@ -245,9 +247,10 @@ public final class StStatements {
         tokens.expect(":=");
         Code start = assignment(counter, location);
         tokens.expect("TO");
-        StTerm last = expressions.expression();
+        List<Code> steps = new ArrayList<>();
+        StTerm last = fixed(expressions.expression(), steps);
         StTerm step = tokens.accept("BY")
-                ? expressions.expression()
+                ? fixed(expressions.expression(), steps)
                 : StTerm.constant(DataType.ANY_INT, StValue.ONE, location);
         tokens.expect("DO");
         StTerm value = StExpressions.read(counter, location);
@@ -256,13 +259,23 @@ public final class StStatements {
         StTerm upTo = StOperators.binary("<=", value, last, location);
         StTerm downTo = StOperators.binary(">=", value, last, location);
         Code advance = assign(counter, StOperators.binary("+", value, step, location));
-        return sequence(List.of(
-                start,
-                loop(
-                        store -> (rises.holds(store) ? upTo : downTo).holds(store),
-                        blockUpTo("END_FOR"),
-                        store -> advance.run(store) == Flow.NEXT,
-                        location)));
+        steps.add(start);
+        steps.add(loop(
+                store -> (rises.holds(store) ? upTo : downTo).holds(store),
+                blockUpTo("END_FOR"),
+                store -> advance.run(store) == Flow.NEXT,
+                location));
+        return sequence(steps);
+    }
+
+    /** Adds a step that works a term out, and returns a term that keeps that value. */
+    private static StTerm fixed(StTerm term, List<Code> steps) {
+        Cell kept = new Cell("FOR", Cell.Kind.TEMPORARY, term.type(), term.location());
+        steps.add(store -> {
+            store.writes.put(kept, term.look(store));
+            return Flow.NEXT;
+        });
+        return new StTerm(term.type(), store -> store.get(kept), term.location());
     }
 
     /** It goes on while the tests before and after the body hold. */

@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.st;
 
+import java.util.Optional;
 import java.util.function.Function;
 import org.reachline.model.Location;
 
@@ -12,8 +13,32 @@ public record StTerm(DataType type, Function<CellStore, StValue> code, Location 
         }
     }
 
+    /** NOT of a literal without a type, as in {@code NOT 1}. Its value depends on the type in which it is used. */
+    private record Inverted(long literal) implements Function<CellStore, StValue> {
+        @Override
+        public StValue apply(CellStore store) {
+            return new StValue.Known(~literal);
+        }
+    }
+
+    static StTerm inverted(long literal, Location location) {
+        return new StTerm(DataType.ANY_INT, new Inverted(literal), location);
+    }
+
     static StTerm constant(DataType type, StValue value, Location location) {
         return new StTerm(type, new Constant(value), location);
+    }
+
+    /** Returns its number if it is a literal. */
+    Optional<Long> literal() {
+        return code instanceof Constant(StValue.Known(long number)) ? Optional.of(number) : Optional.empty();
+    }
+
+    /** Returns it as it is meant where a value of some type is expected. */
+    StTerm usedAs(DataType expected) {
+        return code instanceof Inverted(long literal)
+                ? constant(expected, expected.isBool() ? StValue.of(literal == 0) : expected.fit(~literal), location)
+                : this;
     }
 
     /** Whether it is a literal that a type cannot hold. */
@@ -29,6 +54,6 @@ public record StTerm(DataType type, Function<CellStore, StValue> code, Location 
     }
 
     public boolean holds(CellStore store) {
-        return store.number(code.apply(store), "a branch", location) != 0;
+        return store.number(usedAs(DataType.BOOL).code.apply(store), "a branch", location) != 0;
     }
 }

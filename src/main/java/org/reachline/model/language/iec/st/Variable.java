@@ -9,13 +9,13 @@ import org.reachline.model.Location;
  * A declared variable or constant.
  *
  * @param cells one for a scalar, one for each element of an array, and none if its type is not tracked
- * @param firstIndex null unless it is a tracked array
+ * @param bounds the indices of an array, tracked or not; null for a scalar, or if they are not known
  */
 public record Variable(
         String name,
         DataType declared,
         List<Cell> cells,
-        @Nullable Long firstIndex,
+        Cell.@Nullable Range bounds,
         Location location) {
     private static final int LONGEST_ARRAY = 256;
 
@@ -23,19 +23,31 @@ public record Variable(
     public static Variable of(
             String name, Cell.Kind kind, DataType type, Cell.@Nullable Range bounds, Location location) {
         if (!type.isTracked()) {
-            return new Variable(name, type, List.of(), null, location);
+            return new Variable(name, type, List.of(), bounds, location);
         }
         if (bounds == null) {
             return new Variable(name, type, List.of(new Cell(name, kind, type, location)), null, location);
         }
         long last = bounds.greatest() - bounds.least();
         if (last < 0 || last >= LONGEST_ARRAY) {
-            return of(name, kind, DataType.named("ARRAY"), null, location);
+            return of(name, kind, DataType.named("ARRAY"), bounds, location);
         }
         List<Cell> cells = IntStream.rangeClosed(0, (int) last)
                 .mapToObj(offset -> new Cell(name + "[" + (bounds.least() + offset) + "]", kind, type, location))
                 .toList();
-        return new Variable(name, type, cells, bounds.least(), location);
+        return new Variable(name, type, cells, bounds, location);
+    }
+
+    /** Returns null unless it is a tracked array. */
+    public @Nullable Long firstIndex() {
+        return bounds == null || cells.isEmpty() ? null : bounds.least();
+    }
+
+    /** Throws {@link RuntimeFault} if an index is outside its bounds. */
+    void requireElement(long index, Location use) {
+        if (bounds != null && (index < bounds.least() || index > bounds.greatest())) {
+            throw new RuntimeFault(RuntimeFault.Kind.BAD_INDEX, name + " has no element " + index, use);
+        }
     }
 
     /** A generic variable has the type that its wiring has given it. */
@@ -53,6 +65,6 @@ public record Variable(
                     return other;
                 })
                 .toList();
-        return new Variable(name, declared, others, firstIndex, location);
+        return new Variable(name, declared, others, bounds, location);
     }
 }

@@ -25,6 +25,9 @@ class StStatementsTest implements StNames {
             variables.put(
                     array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(1, 3), START));
         }
+        variables.put("F", Variable.of("F", Cell.Kind.VARIABLE, DataType.named("REAL"), new Cell.Range(1, 3), START));
+        variables.put(
+                "LONG", Variable.of("LONG", Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(0, 999), START));
     }
 
     @ParameterizedTest
@@ -37,7 +40,7 @@ class StStatementsTest implements StNames {
             u := 200; n := u + 1000;                                                     | 1200
             w := NOT WORD#16#00FF; n := WORD_TO_INT(SHR(w, 8) AND 2#1111_0000);          | 240
             w.3 := TRUE; w.%X0 := w.3; n := TO_INT(w);                                   | 9
-            d := T#1m_2.5s + TIME#5ms * 2; n := TO_INT(d / 10);                          | 6251
+            d := T#1m_2.5s + TIME#5ms * 2; n := TIME_IN_MS_TO_LINT(d / 10);              | 6251
             b := TRUE OR FALSE AND FALSE; n := SEL(b XOR 1 > 2, 5, 6);                   | 6
             w := ROL(WORD#16#8001, 2); n := TO_INT(ROR(w, 1)) + MUX(1, 10, 20, 30);      | 23
             n := TIME_IN_S_TO_LINT(T#2.5s) + TIME_IN_US_TO_LINT(T#1ms);                  | 1002
@@ -46,6 +49,13 @@ class StStatementsTest implements StNames {
             i := 4; CASE i OF 1, 2: n := 1; 3..5: n := 2; n := n + 1; ELSE n := 9; END_CASE; | 3
             FOR i := 5 TO 1 BY -2 DO n := n + i; END_FOR;                                | 9
             FOR i := 1 TO 9 DO IF i = 2 THEN CONTINUE; END_IF; IF i = 4 THEN EXIT; END_IF; n := n + i; END_FOR; | 4
+            n := 4; FOR i := 1 TO n DO n := n - 1; END_FOR;                              | 0
+            u := 1; FOR i := 1 TO 4 BY u DO u := 3; n := n + 1; END_FOR;                 | 4
+            u := 2; n := u * -3;                                                         | -6
+            w := 5; i := -7; n := MIN(w, i) / 7 + (w + i) / 2;                           | -2
+            b := NOT 1; IF NOT 1 OR b OR NOT 1 THEN n := 1; END_IF; IF NOT 1 THEN n := 2; END_IF | 0
+            w := 16#FF00; IF w = NOT 16#FF THEN n := TO_INT(WORD#7 AND NOT 1); END_IF    | 6
+            f[3] := f[1] + 1.0; long[999] := 1; n := 1;                                  | 1
             WHILE n < 5 DO n := n + 2; END_WHILE; RETURN; n := 0;                        | 6
             REPEAT n := n + 1; UNTIL TRUE END_REPEAT;                                    | 1
             a := [1, 2(7)]; c := a; a[3] := 0; n := c[1] + c[3] + a[3];                  | 8
@@ -63,6 +73,10 @@ class StStatementsTest implements StNames {
             n := 1 / i;                  | DIVISION_BY_ZERO
             n := 1 MOD i;                | DIVISION_BY_ZERO
             a[i] := 1;                   | BAD_INDEX
+            f[i] := 1.0;                 | BAD_INDEX
+            r := f[4];                   | BAD_INDEX
+            long[1000] := 1;             | BAD_INDEX
+            r := f[1 / i];               | DIVISION_BY_ZERO
             WHILE TRUE DO ; END_WHILE;   | ENDLESS_REACTION
             FOR u := 0 TO 255 DO END_FOR | ENDLESS_REACTION
             """)
@@ -78,6 +92,10 @@ class StStatementsTest implements StNames {
             n := 1 / REAL_TO_INT(r);     | a division depends on a value of type REAL
             IF T#1s / 3 > d THEN END_IF  | no whole number of milliseconds
             n := mine(1);                | a call of MINE
+            n := raw_to_int(w);          | a call of RAW_TO_INT
+            n := BCD_TO_INT(w);          | a call of BCD_TO_INT
+            n := 1 / TIME_TO_INT(d);     | unit differs between runtimes
+            IF TO_TIME(n) > d THEN END_IF | unit differs between runtimes
             timer(IN := b);              | a call of TIMER
             n := other;                  | the name OTHER is not declared
             n := w.%B1;                  | the partial access .%B1

@@ -72,6 +72,9 @@ At first, an automatic check of a line that takes 8 s was not counted in 60 s. T
 Beside zones, composition now shows only its first state, and gets its usual small share.
 Showing none at all was a mistake, which a model found by timing 0.6.0 against this release. The race takes the time before the first state for preparation, and grants 0.8 s for it.
 In that time one timer of 60 s was composed whole, which earned five times as long to count its edges: 13 s of processor time, where 0.6.0 took 8 s. It now takes 6 s, and two small lines in milliseconds take about 1 s less. A line with 19 modes is unchanged.
+A net of 18,020 states and 29 million edges fell from 8.1 to 8.5 s to 3.3 to 3.7 s, as on 0.6.0 (three runs each, one thread of a busy machine).
+The states may still be found in time, and then the loss returns: the same controller, read from its IEC 61499 file, took 4.0 s in one run and 8.1 s in the next.
+Hiding that all states are known until the edges are counted should end that. It was not tried, since it would cost the tasks that composition wins.
 
 ## Properties
 

@@ -64,5 +64,31 @@ The aim was 3 s beyond start-up, or half the converter's time. These are single 
 | `Uebung_093_AX` | **6.2** | 1.8 |
 
 The miss is not the reader's: the converter's own net now takes 7.5 s, against 2.0 s on 0.6.0. Composition spends that on counting 29 million edges before it gives up. `--method zones` takes 1.6 s.
+The cause was too long a head start for composition, which is [partly mended](zones.md).
 
 In `RequestQueueManager`, composition looked for a fired driver by scanning lists of a thousand. With hashing that fell from 126 to 27 samples of a profile, and the composition now ends in place of being given up.
+
+## A second reading
+
+A model that had not written the reader read it against 4diac's sources, and tried it. Each of these could pass a broken controller, and now has a test.
+
+| Text | It was read as | Now |
+|---|---|---|
+| `REQ & a OR b` | `(REQ AND a) OR b`, so `b` fired without the event | `REQ[a OR b]`, as 4diac's importer splits it. With a second event it stays an expression. |
+| `FOR i := 1 TO n` with a body that changes `n` or the step | Worked out anew in each turn | Once, as FORTE's `ST_FOR_ITER` does |
+| `BCD_TO_INT(w)`, or a user's `RAW_TO_INT(w)` | A change of type | Refused |
+| `TIME_TO_INT(t)`, `INT_TO_TIME(n)` | Milliseconds | Untracked. An older FORTE gives seconds; the source of FORTE 3 for it was not found. |
+| An index into an array of REALs, or of over 256 elements | Skipped, so `no_bad_index` held | Checked |
+| `u * -3`, or `MIN(u, i)`, with an unsigned `u` | Wrapped around in the type of `u` | A signed type that holds both |
+| `NOT 1` as a BOOL | TRUE | FALSE |
+| Two events or algorithms of one name | The last | Refused |
+
+One row of `StStatementsTest` had expected milliseconds of `TO_INT`, and now uses `TIME_IN_MS_TO_LINT`.
+The 796 examples are taken or refused as before, with as many transitions. FORTE's 40 runs and the reference examples still agree. So none of these faults shows in the public files.
+Nothing was wrong with a changed library file behind a stored result, 23 ways of saving a file, local DTDs and entities, names with quotes and line breaks, or timers in other units.
+
+**The random test was too weak.** Its author had lowered the least size of the largest sample from 20 to 10, since that was 18. The model judged that the guard had been right: the median controller showed 3 combinations of values, and 10 of the 60 only one.
+Each state now also counts a variable on, and two of three states can always be left. With the same seeds the median is 8 and the largest 44. The guard is 20 again, and the median has one too.
+A planted fault in emptying a place is found by 42 seeds, against 27 before. Three other planted faults gave no result within 20 s with either generator, where a right net takes 4 s. With the closure of values forced, all 60 agree too. The test still has no timers.
+
+The lookup of drivers by hashing is right: they were a sorted set before, so their order and the stored format are unchanged.

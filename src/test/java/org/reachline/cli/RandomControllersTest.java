@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.graph.Traverser;
+import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,7 @@ class RandomControllersTest implements TypeFiles {
 
     @Test
     void theNetReachesJustTheValuesThatTheBlocksDo() throws IOException {
-        int mostViews = 0;
+        List<Integer> sizes = new ArrayList<>();
         for (int seed = 0; seed < 60; seed++) {
             Random random = new Random(seed);
             Path top = write(random);
@@ -62,9 +64,10 @@ class RandomControllersTest implements TypeFiles {
             Set<List<Long>> expected = viewsOfRuns(controller, watched);
 
             assertThat(viewsOfNet(top, watched)).as("seed %s", seed).isEqualTo(expected);
-            mostViews = Math.max(mostViews, expected.size());
+            sizes.add(expected.size());
         }
-        assertThat(mostViews).as("the largest sample").isGreaterThan(10);
+        assertThat(Collections.max(sizes)).as("the largest sample").isGreaterThan(20);
+        assertThat(Quantiles.median().compute(sizes)).as("the median sample").isGreaterThan(5);
     }
 
     /** Events only go from a block to a later one, and every cycle of an ECC needs an event, so each reaction ends. */
@@ -79,9 +82,10 @@ class RandomControllersTest implements TypeFiles {
                     .vars("Output", "OUT INT " + random.nextInt(3))
                     .vars("Internal", "V INT");
             for (int state = 0; state < 3; state++) {
-                type.state("S" + state, assignment(random) + assignment(random), pick(random, List.of("O", "O", "P")));
+                type.state("S" + state, assignment(random) + assignment(random) + count(random), pick(random, List.of("O", "O", "P")));
                 for (String event : List.of("A", "B", state < 2 ? "" : "A")) {
-                    String guard = event.isEmpty() || random.nextBoolean()
+                    // The first two states can always be left by A, so that few blocks stop at once.
+                    String guard = event.isEmpty() || ((event.equals("B") || state == 2) && random.nextBoolean())
                             ? "[%s > %s]".formatted(pick(random, VARIABLES), random.nextInt(3))
                             : "";
                     type.go("S" + state, event + guard, "S" + (event.isEmpty() ? state + 1 : random.nextInt(3)));
@@ -102,6 +106,11 @@ class RandomControllersTest implements TypeFiles {
                         random,
                         List.of(source, source, "(" + source + " + 1) MOD 4", Integer.toString(random.nextInt(4))))
                 + ";";
+    }
+
+    /** With copies and constants alone, most controllers would soon come to rest on a few values. */
+    private static String count(Random random) {
+        return "%1$s := (%1$s + 1) MOD 4;".formatted(pick(random, List.of("OUT", "V")));
     }
 
     private static String pick(Random random, List<String> choices) {

@@ -148,7 +148,8 @@ class BlockFilesTest {
             },
             {"<InternalVars>", "<InternalVars><FB Name='inner' Type='X'/>", "internal block inner"},
             {"</EventInputs>", "<Event Name='go'/></EventInputs>", "the event go is declared twice"},
-            {"</BasicFB>", "<Algorithm Name='ongo'><ST/></Algorithm></BasicFB>", "the algorithm ongo is declared twice"},
+            {"</BasicFB>", "<Algorithm Name='ongo'><ST/></Algorithm></BasicFB>", "the algorithm ongo is declared twice"
+            },
             {"Destination='Idle'", "Destination='Gone'", "the state 'Gone' is not declared"}
         }) {
             Files.writeString(file, plain.replace(row[0], row[1]));

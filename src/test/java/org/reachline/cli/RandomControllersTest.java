@@ -82,7 +82,10 @@ class RandomControllersTest implements TypeFiles {
                     .vars("Output", "OUT INT " + random.nextInt(3))
                     .vars("Internal", "V INT");
             for (int state = 0; state < 3; state++) {
-                type.state("S" + state, assignment(random) + assignment(random) + count(random), pick(random, List.of("O", "O", "P")));
+                type.state(
+                        "S" + state,
+                        assignment(random) + assignment(random) + count(random),
+                        pick(random, List.of("O", "O", "P")));
                 for (String event : List.of("A", "B", state < 2 ? "" : "A")) {
                     // The first two states can always be left by A, so that few blocks stop at once.
                     String guard = event.isEmpty() || ((event.equals("B") || state == 2) && random.nextBoolean())

@@ -12,11 +12,7 @@ import org.reachline.model.Location;
  * @param bounds the indices of an array, tracked or not; null for a scalar, or if they are not known
  */
 public record Variable(
-        String name,
-        DataType declared,
-        List<Cell> cells,
-        Cell.@Nullable Range bounds,
-        Location location) {
+        String name, DataType declared, List<Cell> cells, Cell.@Nullable Range bounds, Location location) {
     private static final int LONGEST_ARRAY = 256;
 
     /** Takes the bounds of an array, or null for a scalar. A longer array than {@value #LONGEST_ARRAY} is not tracked. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
@@ -203,11 +204,24 @@ final class Founder {
      * is from before the last recovery.
      */
     private static boolean mayLackWrites(Holding source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        boolean isFirstSeed =
+                source.copy().wasNeverUsed() && !source.copy().group().equals(GroupId.NONE);
+        Predicate<Peer> mayHaveLostWrites = member -> {
+            CatalogRequest.Read.Reply reply = requireNonNull(replies.get(Group.addressOf(member)));
+            return !reply.isOriginal() && !(isFirstSeed && isAsFormed(reply));
+        };
         return roster.lineage().hasServed()
-                && (source.isOfOtherCatalogThan(roster)
-                        || roster.group()
-                                .hasMajority(member -> !requireNonNull(replies.get(Group.addressOf(member)))
-                                        .isOriginal()));
+                && (source.isOfOtherCatalogThan(roster) || roster.group().hasMajority(mayHaveLostWrites));
+    }
+
+    /** Tells whether a member holds just what {@code cluster form} wrote, as one does that a broken first founding did not reach. */
+    private static boolean isAsFormed(CatalogRequest.Read.Reply reply) {
+        return !reply.copies().isEmpty()
+                && reply.copies().stream()
+                        .map(Holding::copy)
+                        .allMatch(copy -> copy.condition() == CopySummary.Condition.READ
+                                && copy.group().equals(GroupId.NONE)
+                                && copy.wasNeverUsed());
     }
 
     /** A copy that its node has set aside may be of any age. */

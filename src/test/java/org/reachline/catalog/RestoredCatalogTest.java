@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.Seed;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
@@ -254,6 +255,30 @@ class RestoredCatalogTest {
 
             awaitTrue(() -> group.admin().awaitsRecovery() || !group.leads().isEmpty());
             assertThat(group.leads()).isEmpty();
+        }
+    }
+
+    /** The first founding has reached only the third member, whose label already says that the catalog has served. */
+    @Test
+    void aFirstFoundingThatBrokeAfterOneSeedIsRepeatedWithoutTheOperator() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            GroupId first = group.awaitRun("c").group();
+            group.stop(group.names);
+            for (String name : group.names) {
+                group.wipe(name);
+                new CatalogFolder(group.folder(name)).marks().clear();
+                CatalogMember.form(group.folder(name), TestGroup.listing(group.peers()));
+            }
+            CatalogFolder folder = new CatalogFolder(group.folder("c"));
+            Roster formed = Roster.first(new Group(group.peers()));
+            group.wipe("c");
+            folder.marks().add(folder.create(CopyLabel.ofRun(first, formed), Seed::writeEmpty));
+
+            group.start(group.names);
+
+            awaitTrue(() -> group.admin().awaitsRecovery() || !group.leads().isEmpty());
+            assertThat(group.admin().awaitsRecovery()).as("a stall").isFalse();
+            group.put("job", "kept");
         }
     }
 

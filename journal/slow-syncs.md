@@ -11,7 +11,7 @@ A vote needs syncs too, so nobody was elected until the disks were quick again. 
 |---|---|
 | Longer timeouts | Not built. Every lost leader would cost that much more. |
 | Heartbeats beside the append | Not built. Ratis 3.3.0 can acknowledge an entry before its sync if calls overlap. |
-| **The leader asks the follower, outside Ratis, whether it is writing its entries** | Built, as `SyncWait`. A yes counts as a sign of life, and the call may then take up to 30 s. |
+| **The leader asks the follower, outside Ratis, whether it is writing its entries** | Built, as `SyncWait`. A yes counts as a sign of life, and the call may then take up to 30 s. After those the follower says no. |
 
 A plain "are you there" would not do: a lost call would then be awaited for 30 s. Only the time at which a leader gives up changes. A write or a confirmation still needs the syncs of a majority,
 which `SyncBeforeAcknowledgementTest` checks as before. A leader whose followers' disks both hang now gives up after 30 s instead of 2, and nobody else could lead meanwhile.

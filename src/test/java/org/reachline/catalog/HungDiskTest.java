@@ -82,6 +82,28 @@ class HungDiskTest {
         }
     }
 
+    @Test
+    void aFollowerWhoseDiskHangsKeepsNoIdleLeaderInOffice() throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3, IMPATIENT)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            String hung = group.except(leader).getFirst();
+            CompletableFuture<Void> stuck = hangWrites(disks, group.folder(hung), "log_");
+            try {
+                group.put("late", "kept");
+                stuck.get(1, TimeUnit.MINUTES);
+
+                group.stop(group.except(leader, hung));
+
+                awaitTrue(() -> group.leads().isEmpty());
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
     private String diskOf(Path file) {
         return root.relativize(file).getName(0).toString();
     }

@@ -2,6 +2,7 @@ package org.reachline.catalog.raft;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -35,8 +36,10 @@ final class RaftGate {
     private final LeaderWatch leaderWatch;
     private final Replica replica;
 
-    /** The name of the leader whose entries are being written. */
-    private volatile @Nullable String appendingFor;
+    /** The write of a leader's entries that is under way. */
+    private volatile @Nullable Append append;
+
+    private record Append(String leader, long beganNanos) {}
 
     RaftGate(
             Guard guard,
@@ -66,9 +69,12 @@ final class RaftGate {
         return reply.toByteArray();
     }
 
-    /** For any thread. */
-    boolean isAppendingFor(String leader) {
-        return leader.equals(appendingFor);
+    /** A write that outlasts the patience is taken to hang, and no longer counts. For any thread. */
+    boolean isAppendingFor(String leader, Duration patience) {
+        Append current = append;
+        return current != null
+                && current.leader().equals(leader)
+                && System.nanoTime() - current.beganNanos() < patience.toNanos();
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {
@@ -97,7 +103,7 @@ final class RaftGate {
                     .build();
         }
 
-        appendingFor = request.getServerRequest().getRequestorId().toStringUtf8();
+        append = new Append(request.getServerRequest().getRequestorId().toStringUtf8(), System.nanoTime());
         try {
             CompletableFuture<AppendEntriesReplyProto> written =
                     division.getRaftServer().appendEntriesAsync(request);
@@ -109,7 +115,7 @@ final class RaftGate {
             replica.fail("it cannot write its log: " + Throwables.getRootCause(e));
             throw e;
         } finally {
-            appendingFor = null;
+            append = null;
         }
     }
 

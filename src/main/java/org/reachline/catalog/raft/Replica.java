@@ -244,7 +244,7 @@ public final class Replica implements AutoCloseable {
     }
 
     public boolean answer(CatalogRequest.IsAppending question) {
-        return question.group().equals(group) && failure == null && gate.isAppendingFor(question.leader());
+        return question.group().equals(group) && failure == null && gate.isAppendingFor(question.leader(), tuning.diskPatience());
     }
 
     public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {

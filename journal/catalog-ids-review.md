@@ -21,11 +21,11 @@ A model that had not written [the design](catalog-ids.md) read each changed test
 | Defect | How it was found | Mend |
 |---|---|---|
 | **A merge dropped a revocation.** Recover, make a token for Ada, and revoke Ada with an old connection file on the majority that was cut off. The command confirms it. After the merge her token worked, where 0.6.0 ended it. | The changed test | Such a revocation is imported if it is dated after a token of that name that still counts. |
-| **Two empty disks denied all jobs.** The third held the unused seed of the first founding, and `Founder` exempted such a seed even if the list said that the catalog had served. | Reading | The exemption is deleted. A broken first founding has not served, so it never needed one. |
+| **Two empty disks denied all jobs.** The third held the unused seed of the first founding, and `Founder` exempted such a seed even if the list said that the catalog had served. | Reading | An empty disk is no longer exempt. Deleting the whole exemption went too far, see [below](#checking-these-mends). |
 | **A founding stood still for 30 s** | The unexplained history | Below |
 
 Three rules for that revocation were weighed. Never importing it keeps a revoked owner in. Always importing it ends a token that was made anew after a restore, which is the common case.
-Dates tell the two apart, and can only end a token: with wrong clocks the outcome is at worst that of never importing. That case is among the limits, as is an expired token under a slow clock.
+Dates tell the two apart, and can only end a token: with wrong clocks the outcome is that of one of the other two rules. Both cases are among the limits, as is an expired token under a slow clock.
 
 ## The history that did not settle
 
@@ -55,6 +55,19 @@ Each result was recorded as the client got it, and compared at the end.
 | The backup from before that upgrade is restored | It starts without step 4 and denies the later jobs until their disk returns. The revoked token stays ended. The runbook and the limits now say so. |
 
 Clusters of the other five releases were upgraded in place, and were whole, also after a later power cut. Wrong clocks were tried only in the ledgers' tests.
+
+## Checking these mends
+
+Another model, which wrote none of the mends above or of [the wait for slow syncs](slow-syncs.md), read them for losses. It found none, and these lesser faults.
+
+| Fault | Mend |
+|---|---|
+| **A new cluster stalled until `catalog recover`** if its first founding had seeded only one member, which then restarted. A seed's label says at once that the catalog has served, so the guess that a broken founding needs no exemption was wrong. | Beside an unused first seed, a member that holds just what `cluster form` wrote has lost nothing. An empty disk still counts as a loss. Marking the formed copy as an original was rejected: two disks that were formed again would then vouch for any old copy. |
+| **A hung follower kept an idle leader in office** without a majority, until its next write. The follower answered for ever that it was appending. | It says so only for the 30 s after which a disk is taken to hang. |
+
+That model judged the assertion that was replaced in `TokenLedgerTest`. **The replacement was not as strict.** It is stricter on a later revocation, but it tried only clocks that agree, where the old one had them an hour off either way.
+With the other catalog's clock ahead, an earlier revocation now ends a new token. That is the right side to err on, since the token can be made again and no rule without dates tells the two cases apart.
+A further test has both skews again, and shows that other owners and a token made after the merge are untouched. The case is among the limits.
 
 ## Why the rest stays
 

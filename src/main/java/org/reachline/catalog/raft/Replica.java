@@ -244,7 +244,9 @@ public final class Replica implements AutoCloseable {
     }
 
     public boolean answer(CatalogRequest.IsAppending question) {
-        return question.group().equals(group) && failure == null && gate.isAppendingFor(question.leader(), tuning.diskPatience());
+        return question.group().equals(group)
+                && failure == null
+                && gate.isAppendingFor(question.leader(), tuning.diskPatience());
     }
 
     public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {

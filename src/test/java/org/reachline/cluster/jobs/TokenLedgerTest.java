@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.HistoryGaps;
 import org.reachline.catalog.disk.CatalogFolder;
@@ -120,6 +121,29 @@ class TokenLedgerTest {
                         .filteredOn(recovered.tokens::admits)
                         .containsExactly("made after the revocation");
             }
+        }
+    }
+
+    /** A clock that was ahead makes the revocation look later than the token. */
+    @ParameterizedTest
+    @CsvSource({"-3600000, true", "0, true", "3600000, false"})
+    void anEarlierRevocationOfTheOtherCatalogEndsANewTokenOnlyUnderAWrongClockAndOnlyOnce(
+            long skewMillis, boolean survives) throws IOException {
+        try (TestLedger replaced = TestLedger.form(root.resolve("replaced"), LedgerLimits.DEFAULT);
+                TestLedger recovered = TestLedger.form(root.resolve("recovered"), LedgerLimits.DEFAULT)) {
+            replaced.wallMillis += skewMillis;
+            replaced.tokens.revoke("bob", "1").join();
+            recover(recovered, 5);
+            recovered.wallMillis += 1_000;
+            recovered.grant("ada", "of another owner");
+            recovered.grant("bob", "made since");
+
+            recovered.merge(replaced.asLeftover());
+            recovered.grant("bob", "made after the merge");
+            recovered.merge(replaced.asLeftover());
+
+            assertThat(recovered.tokens.admits("made since")).isEqualTo(survives);
+            assertThat(List.of("of another owner", "made after the merge")).allMatch(recovered.tokens::admits);
         }
     }
 

@@ -65,7 +65,7 @@ These are at 70c49108 with seed 77, side by side on cores of their own, but for 
 | Six planted bugs, three times each, with `--fail-fast` on 8 cores | Median 2.1 s, from 1.7 to 2.4 | 2 s: missed. Parsing and walking take 0.2 s in a warm JVM. |
 | Six ovens that can all jam, 32 cores | **32 verdicts open** at a time limit of 520 s, with 13 cores busy on average, and a heap at its 32 GB | 600 s: not met. The last 80 s were not run. |
 
-Four ovens also had 32 verdicts open after 60 s on 8 cores, at an earlier commit. We did not look at which they are.
+Four ovens with seed 41 are wholly decided, in 35 s on four threads of a busy machine. Five had not ended there after 240 s. We did not look at which verdicts six leave open.
 Each search of the proofs runs on one core, and each oven multiplies its markings by about six, so more cores will not decide six ovens.
 
 ## How it got there

@@ -131,7 +131,7 @@ Smaller faults:
 
 - An export of 1.7e10 states and 2.6e19 edges passed `--max-states`, and ran out of memory on diagrams. More than 1e13 edges are now refused at once.
 - The rate in the progress line overflowed, and was negative.
-- Some tests of diagrams had come to run zones, since their timers are long. They now name their method.
+- Some tests of diagrams had come to run zones, since their timers are long. They now name their method. Another model read that change, and finds them as strict: each keeps its input and assertion, and most have a twin on zones.
 
 The progress still shows zones as states. The scheduler reads the same number to size groups and to tell a chain, so it needs a second number beside it, and not another meaning.
 Two lines in tenths had seemed slower than in 0.6.0. Run alternately, twice each, they took 12.4 and 12.4 s against 11.8 and 11.3 s, and 11.8 and 12.1 s against 10.9 and 12.0 s. Neither uses zones.

@@ -1,11 +1,13 @@
 package org.reachline.model.language.expansion;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.ClockUnit;
+import org.reachline.testing.KnownIssue;
 
 final class UnitsTest {
     private static final String MODEL = """
@@ -46,5 +48,17 @@ final class UnitsTest {
             """)
     void aTimeIsNeverRoundedOrGuessed(String head, String addition, String bound, String argument, String message) {
         Texts.assertRefused(head + "\n" + MODEL.formatted(addition, bound, argument), message);
+    }
+
+    @Test
+    @KnownIssue(because = "an index is evaluated without its unit", failsWith = "[a time as an index]")
+    void aTimeIsNoIndex() {
+        assertThat(
+                        catchThrowable(
+                                () -> Texts.parse(
+                                        "unit 1ms module M { place p } configuration C { instance m[1..3] : M  invariant i : m[2ms].p }")))
+                .as("a time as an index")
+                .isNotNull()
+                .hasMessageContaining("is a time");
     }
 }

@@ -311,7 +311,8 @@ final class ClockEffects<T, A> {
     }
 
     private int internAction(int timing, ClockLayout layout) {
-        return actions.intern(description, _ -> newAction(timings.get(timing), layout));
+        return actions.intern(
+                description, layout.levels.length, Integer.BYTES, _ -> newAction(timings.get(timing), layout));
     }
 
     private A newAction(T timing, ClockLayout layout) {

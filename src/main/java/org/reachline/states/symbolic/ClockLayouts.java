@@ -24,7 +24,8 @@ public final class ClockLayouts {
             key.write((int) stops[clock]);
             key.write(levels[clock]);
         }
-        return get(layouts.intern(key, id -> new ClockLayout(id, stops, levels)));
+        return get(layouts.intern(
+                key, levels.length, Long.BYTES + Integer.BYTES, id -> new ClockLayout(id, stops, levels)));
     }
 
     public static void write(ClockLayout layout, NumberWriter out) {

@@ -12,6 +12,9 @@ final class Instances<T> {
     /** About what such an object takes of the heap, with its entry, its arrays and the instructions that it alone needs. */
     static final long BYTES_EACH = 480;
 
+    /** {@link #BYTES_EACH} has room for the arrays of so many clocks. */
+    private static final int USUAL_CLOCKS = 8;
+
     private final MemoryAccount memory;
     private final ConcurrentHashMap<InstanceKey, Integer> ids = new ConcurrentHashMap<>();
     private final AtomicInteger lastId = new AtomicInteger();
@@ -29,11 +32,18 @@ final class Instances<T> {
 
     /** Returns the number of a key's object. If there is none, it is made from its number, without the use of these instances. */
     int intern(InstanceKey key, IntFunction<T> make) {
+        return intern(key, 0, 0, make);
+    }
+
+    /** Does the same for an object whose arrays grow with the clocks of a marking. */
+    int intern(InstanceKey key, int clocks, int bytesPerClock, IntFunction<T> make) {
         Integer known = ids.get(key);
         return known != null
                 ? known
                 : ids.computeIfAbsent(key.copy(), _ -> {
-                    long bytes = BYTES_EACH + (long) Integer.BYTES * key.length();
+                    long bytes = BYTES_EACH
+                            + (long) Integer.BYTES * key.length()
+                            + (long) bytesPerClock * Math.max(0, clocks - USUAL_CLOCKS);
                     memory.take(bytes);
                     heldBytes.addAndGet(bytes);
                     int id = lastId.incrementAndGet();

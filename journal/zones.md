@@ -76,6 +76,11 @@ A net of 18,020 states and 29 million edges fell from 8.1 to 8.5 s to 3.3 to 3.7
 The states may still be found in time, and then the loss returns: the same controller, read from its IEC 61499 file, took 4.0 s in one run and 8.1 s in the next.
 Hiding that all states are known until the edges are counted should end that. It was not tried, since it would cost the tasks that composition wins.
 
+The choice also lost a count that 0.6.0 had. One mode ran three exact loops of about 1,000 units for 1.3e8 units, and the next had six windows of 60, which asked for zones. Each state of the first mode was a zone
+of its own, all in one marking, which the disk cannot split, so 128 MiB ran out. Such a search now starts again with diagrams, which may turn to words.
+That alone was not enough: at its next lack of memory the search went back to a checkpoint of zones. It now leaves those behind, and takes each last resort once. Two other remedies were not built. To keep such a task on diagrams from the start
+would ruin any line with two blinking lamps in a stopped mode. To fall back after every lack of memory would hold up the verdicts of large lines, for which diagrams are hopeless.
+
 ## Properties
 
 - Asking for "one more wait above 0" takes one unit off a running timer in each round. `EndlessSwitching` asks for a stay whose length doubles. A job of 6,000,000 units fell from 44 s to 5 s, of which 4 are the start.

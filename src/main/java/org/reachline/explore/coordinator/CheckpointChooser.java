@@ -41,6 +41,9 @@ final class CheckpointChooser {
     private long patienceNanos;
     private @Nullable FileFinder finder;
 
+    /** That of a start without a checkpoint, unless the space chooses it. */
+    private Optional<byte[]> firstEncoding = Optional.empty();
+
     CheckpointChooser(
             SearchSession session,
             Actor coordinator,
@@ -62,8 +65,14 @@ final class CheckpointChooser {
                 .findFirst()
                 .ifPresentOrElse(pointer -> read(pointer, then), () -> {
                     noteBasis("nothing");
-                    then.accept(Manifest.empty(session.space().chooseEncoding()));
+                    then.accept(Manifest.empty(firstEncoding.orElseGet(session.space()::chooseEncoding)));
                 });
+    }
+
+    /** Notes that the search starts again under an encoding, since the earlier ones do not fit. It then returns to none of their checkpoints. */
+    void startAfresh(byte[] encoding) {
+        unusable.addAll(checkpoints.committed());
+        firstEncoding = Optional.of(encoding);
     }
 
     /** Gives the best use of some survivors, or nothing if that is to dismiss them. It waits for no holder. */

@@ -419,6 +419,7 @@ public final class Coordinator extends Actor {
         }
         Optional<byte[]> other = afterCount == null ? spill.takeLastResort(limit.reason()) : Optional.empty();
         if (other.isPresent()) {
+            recovery.startAfresh(other.orElseThrow());
             restartWith(() -> starts.startFrom(ledger.newStart(other.orElseThrow())));
             return;
         }

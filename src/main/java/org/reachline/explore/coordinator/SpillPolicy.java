@@ -1,7 +1,10 @@
 package org.reachline.explore.coordinator;
 
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
@@ -34,11 +37,11 @@ final class SpillPolicy {
 
     private final SearchSession session;
     private final BooleanSupplier allowed;
+    private final Set<ByteBuffer> resortsTaken = new HashSet<>();
     private boolean spilling;
     private int fineness = 1;
     private long statesAtDivision;
     private Optional<byte[]> lastResort = Optional.empty();
-    private boolean resorted;
 
     SpillPolicy(SearchSession session, BooleanSupplier allowed) {
         this.session = session;
@@ -72,7 +75,7 @@ final class SpillPolicy {
         return true;
     }
 
-    /** Notes an encoding that the search has left of its own accord. */
+    /** Notes an encoding that the search has left, or passed over, of its own accord. */
     void fallBackOn(byte[] encoding) {
         lastResort = Optional.of(encoding);
     }
@@ -81,10 +84,12 @@ final class SpillPolicy {
     Optional<byte[]> takeLastResort(NoVerdictException.Reason reason) {
         boolean lacksRoom =
                 reason == NoVerdictException.Reason.OUT_OF_MEMORY || reason == NoVerdictException.Reason.OVER_BUDGET;
-        if (!spilling || !lacksRoom || resorted || lastResort.isEmpty()) {
+        if (!spilling
+                || !lacksRoom
+                || lastResort.isEmpty()
+                || !resortsTaken.add(ByteBuffer.wrap(lastResort.orElseThrow()))) {
             return Optional.empty();
         }
-        resorted = true;
         spilling = false;
         return lastResort;
     }

@@ -144,7 +144,11 @@ public final class ClockSetSpace implements StateSpace {
 
     @Override
     public Optional<byte[]> lastResort(byte[] encoding) {
-        return Optional.of(SetEncoding.of(encoding))
+        SetEncoding present = SetEncoding.of(encoding);
+        if (present.ofZones() && ClockSetKind.hasLockstepConfiguration(nets)) {
+            return Optional.of(present.withoutZones());
+        }
+        return Optional.of(present)
                 .filter(SetEncoding::ofWords)
                 .map(words -> new SetEncoding(words.generosity(), null, SetEncoding.MOST_TURNS).toBytes());
     }

@@ -43,9 +43,14 @@ record SetEncoding(int generosity, @Nullable Seeding seeding, int turns, boolean
         return new SetEncoding(generosity, null, turns + 1).toBytes();
     }
 
-    /** Returns the encoding of zones, which never turns to words. */
+    /** Returns the encoding of zones, beside which no words are tried. */
     byte[] withZones() {
         return new SetEncoding(generosity, null, MOST_TURNS, true).toBytes();
+    }
+
+    /** Returns the encoding of diagrams after zones have filled the memory. They may still turn to words, which can go to disk. */
+    byte[] withoutZones() {
+        return new SetEncoding(generosity, null, WORDS_ON_DISK - 1).toBytes();
     }
 
     ClockSetKind kind() {

@@ -76,7 +76,7 @@ public interface StateSpace {
         return Optional.empty();
     }
 
-    /** Returns the encoding to which a search keeps for good if the disk has not helped under this one. */
+    /** Returns the encoding with which a search starts again, once, if the disk has not helped under this one. */
     default Optional<byte[]> lastResort(byte[] encoding) {
         return Optional.empty();
     }

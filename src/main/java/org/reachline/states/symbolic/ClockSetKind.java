@@ -40,6 +40,14 @@ public enum ClockSetKind {
                 : DIAGRAMS;
     }
 
+    /** Whether in some configuration exact loops run side by side and no step has a window. Each of its states then takes a zone of its own. */
+    public static boolean hasLockstepConfiguration(Nets nets) {
+        return IntStream.range(0, nets.size())
+                .mapToObj(nets::get)
+                .anyMatch(net -> windowsOf(net).allMatch(width -> width == 0)
+                        && ExactLoop.loopsOf(net).size() > 1);
+    }
+
     /** Whether clocks spread over many values. Where no move can choose its moment they do not, since all states are single points. */
     static boolean hasLongTimers(Nets nets) {
         List<IndexedNet> all =

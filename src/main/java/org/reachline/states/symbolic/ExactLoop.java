@@ -39,7 +39,7 @@ public record ExactLoop(String place, long period) {
                                 .formatted(loop.place(), model.time(loop.period())));
     }
 
-    private static List<ExactLoop> loopsOf(IndexedNet net) {
+    static List<ExactLoop> loopsOf(IndexedNet net) {
         // For each place, the least delay after which a transition surely takes its token, and where that goes.
         long[] delays = new long[net.placeCount()];
         int[] next = new int[net.placeCount()];

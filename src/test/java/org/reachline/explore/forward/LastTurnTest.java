@@ -29,6 +29,23 @@ final class LastTurnTest {
                 .isEqualTo(explore(task, SetEncoding.MOST_TURNS, folder).shares());
     }
 
+    /** The window asks for zones, but before it each state is a zone of its own, and all have one marking. */
+    @Test
+    void zonesThatFillTheMemoryWithExactLoopsGiveWay(@TempDir Path folder) {
+        byte[] task = CanonicalTask.of(Task.of(Models.parse("""
+                module Loop(n) { place p = 1  transition t : p[n, inf] -> p }
+                module Window { place p = 1  transition t : p[1, 600] -> p }
+                module RunIn { place run = 1, over  transition t : run[40000000, inf] -> over }
+                configuration A { instance s : RunIn  instance a : Loop(1009)  instance b : Loop(1013)  instance c : Loop(1019) }
+                configuration B { instance w : Window }
+                initial A
+                urgent switch go : A -> B when s.over
+                """))).bytes();
+
+        assertThat(explore(task, 0, folder).shares())
+                .isEqualTo(explore(task, 1, folder).shares());
+    }
+
     private static Outcome explore(byte[] task, int turns, Path folder) {
         StateSpace real = new ClockSetSpace(CanonicalTask.decode(task));
         StateSpace turned = Reflection.newProxy(

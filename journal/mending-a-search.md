@@ -114,3 +114,6 @@ A complete count is trusted as it is. So a release that changes what a level's v
   That was not enough: a move between the same owners still stopped Kanban 8 for 2 s of 13, at 97% of its states. So a group is no longer balanced anew while its frontier has lately fallen below half of its greatest width. The longest stand in six searches was then 0.6 s.
 - **A search that seemed to start anew on an overloaded machine.** By reading, a lone node spaced its checkpoints by 60 times the cost of the last. A first one that took 0.35 s thus put the second beyond 20 s. They now risk two thirds of the work at most. I did not reproduce the failure.
 - **Lending** of words between owners is gone. It had gained nothing in two trials, and lent states had no owner that could fire them again.
+
+Another model read the change to `judgingEndsWithinTheHourOnLittleCredit`. The new test is stricter on time, but has no faults, so it is not as strict.
+The old case is therefore back beside it, with its seed, faults and limit, as a known issue.

@@ -21,6 +21,7 @@ import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -349,6 +350,18 @@ class SimulationTest {
     @Test
     void judgingEndsWithinTheHourOnLittleCredit() {
         LongStream.of(100_161, 100_317).forEach(seed -> assertRight(simulate(seed, withClaims(seed), 0)));
+    }
+
+    @Test
+    @KnownIssue(
+            because = "judging on disk takes much longer on the small group that this seed's faults leave",
+            failsWith = "[the answers within the hour]")
+    void judgingOnDiskEndsWithinTheHourOnLittleCreditUnderFaults() {
+        Task task = withClaims(4 * 100_148);
+        SearchSimulation simulation = simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true);
+
+        assertThat(simulation.answers).as("the answers within the hour").isNotEmpty();
+        assertRight(simulation);
     }
 
     /** The group is fixed, since the time depends on its memory. One that is drawn would change with every change of the protocol. */

@@ -35,6 +35,7 @@ import org.reachline.semantics.warning.Warning;
 
 /** One side of a comparison: a valid model with its result. Not thread-safe. */
 final class CheckedModel {
+    final Sources sources;
     final ParsedModel parsed;
     final Definitions text;
     final Result result;
@@ -48,6 +49,7 @@ final class CheckedModel {
             .collect(Collectors.toMap(PropertyResult::title, one -> one, (first, _) -> first)));
 
     CheckedModel(Sources sources, Result result) {
+        this.sources = sources;
         parsed = ModelReader.parse(sources);
         text = ModelReader.definitions(sources);
         this.result = result;

@@ -42,7 +42,7 @@ import org.reachline.semantics.warning.Warning;
 /**
  * Compares a revision with an old model. No obligation may go ({@link Weakenings}) or become easier to meet ({@link PropertyEasings},
  * {@link NewLoops}), and a finding is known only if its line is unchanged ({@link FindingLines}). Names match exactly, unless the two
- * are the {@link SameModel}.
+ * are the {@link SameModel}, or a {@link RenamedOldModel} stands in for the old one.
  */
 public final class RevisionComparer {
     /** However short the time limit, a comparison may take this long. */
@@ -139,9 +139,30 @@ public final class RevisionComparer {
     }
 
     private CompletableFuture<RevisionComparison> with(CheckedModel old, List<String> accept, FurtherChecks further) {
-        Edits edits = Edits.between(old.text, revised.text);
-        boolean same = SameModel.test(old, revised);
-        Weakenings weakenings = new Weakenings(old, revised, edits, same);
+        Difference byName = Difference.between(old, revised, List.of());
+        if (byName.same || (before.containsAll(now) && byName.weakenings.losses().isEmpty())) {
+            return with(old, byName, accept, further);
+        }
+        return RenamedOldModel.find(old, revised, further).thenCompose(found -> found
+                .map(renamed -> new RevisionComparer(revised, renamed.model().result)
+                        .with(renamed.model(), Difference.between(renamed.model(), revised, renamed.renames()), accept, further))
+                .orElseGet(() -> with(old, byName, accept, further)));
+    }
+
+    /** What the texts of two models show. */
+    private record Difference(Edits edits, boolean same, Weakenings weakenings) {
+        static Difference between(CheckedModel old, CheckedModel revised, List<String> renames) {
+            Edits edits = Edits.between(old.text, revised.text);
+            boolean same = SameModel.test(old, revised);
+            return new Difference(edits.after(renames), same, new Weakenings(old, revised, edits, same));
+        }
+    }
+
+    private CompletableFuture<RevisionComparison> with(
+            CheckedModel old, Difference difference, List<String> accept, FurtherChecks further) {
+        Edits edits = difference.edits;
+        boolean same = difference.same;
+        Weakenings weakenings = difference.weakenings;
         Set<Finding> fresh = lacking(now, before, RevisionComparer::sortOf, same);
         Set<Finding> gone = lacking(before, now, RevisionComparer::sortOf, same);
         Set<Finding> shared = Sets.difference(now, fresh);

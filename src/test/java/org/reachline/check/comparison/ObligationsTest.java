@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.RevisionComparison.Growth;
 import org.reachline.check.RevisionComparison.Verdict;
-import org.reachline.testing.KnownIssue;
 
 /** A revision passes if each of the old model's claims is still checked in its context, and only then. */
 final class ObligationsTest extends WithGate {
@@ -243,7 +242,6 @@ final class ObligationsTest extends WithGate {
     }
 
     @Test
-    @KnownIssue(because = "names are paired only if nothing else differs", failsWith = "the findings called new")
     void anOldFindingIsNotNewAfterARenameWithAnEditElsewhere() {
         String text = QUICK + """
                 configuration A { instance press : Press(%d) }  configuration B { instance %s : Press(9) }

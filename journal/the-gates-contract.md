@@ -116,3 +116,32 @@ An `unless` beside a response that is a state is one formula with it, so the sec
 
 **On two nodes**, nine uses of `--accept` accepted only what the manual says: not another instance, another module's namesake, an invariant beside a bound, another configuration or a finding.
 An undecided old model took 14 s and then 6 s. With it remembered, a revision that dropped its properties and one with a deadlock were both unsure.
+
+## A rename beside another edit
+
+Names were paired only if nothing else differed. So a renamed instance beside a timer edit made its old findings new, and its requirements "gone".
+
+| Option | Why not, or why |
+|---|---|
+| Pair the findings and requirements of each `keep` group that differs only in names | The 40 modes of a real line are one group, so any edit defeats it |
+| Map the names inside each rule of the comparison | Ten classes read names, and a missed one is a wrong pass |
+| **Guess the renames, apply them to OLD's text, and compare with that** | Chosen, as `Renaming` and `RenamedOldModel` |
+
+The guess need not be right. The renamed OLD must itself pass as a revision that only renames, and is then checked like any model, mostly from the store. So whatever passes now would have passed as two revisions.
+That test matters: an invariant called `AG` that is renamed to `EF` would otherwise rewrite the formulas too.
+The guess is narrow on purpose. A mode that is replaced by one with other contents stays "no longer checked", and a name that the model also uses for something else is not followed.
+
+## No verdict under a short time limit
+
+`check r001 --against base --time-limit 8`, on the small factory line in milliseconds and two cores, left 65 requirements undecided, where the revision alone decided all. The guess was that the revision waits behind OLD. It does not.
+Both start at once, with two counts each, and the four share the cores. The deciders of both are needed from 2 s on, but waited 5.0 and 5.6 s for a core: a count that is judging cannot be suspended, and the waiting counts came first.
+With `--verdicts-only` both models were decided in 6.6 s in all. These are single runs on a busy machine.
+
+The answer is unsure and not wrong. Running the two in turn would double the limit, which was a bug of its own once. So the manual now says that they share the threads.
+Letting needed deciders go before a job's further counts might save such a check, and was not tried.
+
+## A third reading
+
+A third model read the four faults that left `HiddenFaultsTest`: an invariant, `live`, `AG EF`, and an `AG` at the top level, each behind an urgent switch that an edit opens before the jam.
+**Their removal is right, and the test is less strict by decision.** The jam is then not reachable and each holds as written, which is sentence 5. None is vacuous, needs `fair`, or has a wait to cut.
+`ForestalledFaultsTest` kept the other half of their claim, that the fault is new while it can be reached, for three of them. It now has `AG EF` too.

@@ -140,13 +140,18 @@ public final class RevisionComparer {
 
     private CompletableFuture<RevisionComparison> with(CheckedModel old, List<String> accept, FurtherChecks further) {
         Difference byName = Difference.between(old, revised, List.of());
-        if (byName.same || (before.containsAll(now) && byName.weakenings.losses().isEmpty())) {
+        if (byName.same
+                || (before.containsAll(now) && byName.weakenings.losses().isEmpty())) {
             return with(old, byName, accept, further);
         }
-        return RenamedOldModel.find(old, revised, further).thenCompose(found -> found
-                .map(renamed -> new RevisionComparer(revised, renamed.model().result)
-                        .with(renamed.model(), Difference.between(renamed.model(), revised, renamed.renames()), accept, further))
-                .orElseGet(() -> with(old, byName, accept, further)));
+        return RenamedOldModel.find(old, revised, further)
+                .thenCompose(found -> found.map(renamed -> new RevisionComparer(revised, renamed.model().result)
+                                .with(
+                                        renamed.model(),
+                                        Difference.between(renamed.model(), revised, renamed.renames()),
+                                        accept,
+                                        further))
+                        .orElseGet(() -> with(old, byName, accept, further)));
     }
 
     /** What the texts of two models show. */

@@ -47,7 +47,10 @@ public record Edits(List<String> modules, List<String> descriptions) {
 
     /** Returns these edits as what follows some earlier ones, of which a limited number is told. */
     public Edits after(List<String> earlier) {
-        return new Edits(modules, Stream.concat(shortened(earlier, MOST_DESCRIPTIONS).stream(), descriptions.stream()).toList());
+        return new Edits(
+                modules,
+                Stream.concat(shortened(earlier, MOST_DESCRIPTIONS).stream(), descriptions.stream())
+                        .toList());
     }
 
     private static Edits between(Definitions before, Definitions after, int mostDescriptions) {

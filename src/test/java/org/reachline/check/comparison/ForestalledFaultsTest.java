@@ -49,6 +49,7 @@ final class ForestalledFaultsTest {
             new Trap("#day", EYE + "invariant rule : not eye.seen", ""),
             new Trap("#day", EYE + "connect press.spilt -> eye.spilt", ""),
             new Trap("#day", "property rule : live press.finish", JAM + "chips >= 3"),
+            new Trap("#day", "property rule : AG EF press.idle", JAM + "chips >= 3"),
             new Trap("#day", "property rule : press.busy leads to press.idle", JAM + "chips >= 3"),
             new Trap("#top", "property rule : in Day and press.busy leads to press.idle", JAM + "chips >= 3"));
 

@@ -44,6 +44,8 @@ final class VariableOrderRace {
     private static final int COMPONENTS_HANDICAP = 8;
     private static final int AFRESH_HANDICAP = 4;
     private static final double SLOWEST_FIRST_LEAD = 1.3;
+    private static final int HUB_HANDICAP = 24;
+    private static final double HUB_LEAD = 3;
 
     private final TimeScale scale;
 
@@ -292,6 +294,12 @@ final class VariableOrderRace {
         if (work >= nextChallenge) {
             boolean first = nextChallenge == workshop.tuning().challengeWork();
             nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
+            int withHub = first && known.isEmpty() ? leaderWithHubOnTop(attempt) : favourite;
+            if (withHub != favourite) {
+                // Other layouts often lead this one early and lose in the end, so it meets no knockout.
+                nextKnockout = Long.MAX_VALUE;
+                return withHub;
+            }
             if (first && favourite != TaskLayouts.SLOWEST_FIRST && slowestFirstLeads(attempt)) {
                 // It has just won a trial, and another fresh start so soon would cost more than it gains.
                 nextKnockout = LongMath.saturatedMultiply(nextKnockout, INTERVAL_GROWTH);
@@ -303,6 +311,26 @@ final class VariableOrderRace {
             challenge(new Standings.Trial(favourite == 1 ? 0 : 1, trial));
         }
         return work >= nextKnockout ? knockOut(work) : favourite;
+    }
+
+    /**
+     * Returns the better layout with the hub on top if it leads by far in a very short trial, and then passes the favourite with a
+     * part of its work. Otherwise returns the favourite.
+     */
+    private int leaderWithHubOnTop(CompositionAttempt attempt) {
+        long shortest = attempt.work() / HUB_HANDICAP;
+        int leader = favourite;
+        double toBeat = HUB_LEAD * statesFound(favourite, shortest);
+        for (int layout : List.of(TaskLayouts.HUB_ON_TOP, TaskLayouts.HUB_ON_TOP + 1)) {
+            double states = layout == favourite ? 0 : statesFound(layout, shortest);
+            if (states > toBeat) {
+                leader = layout;
+                toBeat = states;
+            }
+        }
+        boolean confirmed = leader != favourite
+                && statesFound(leader, attempt.work() / FIRST_UPSIDE_DOWN_HANDICAP) > attempt.statesFound().doubleValue();
+        return confirmed ? leader : favourite;
     }
 
     /** Unlike the others, this layout gains on the favourite as the sets grow, so a small lead is enough if it lasts. */

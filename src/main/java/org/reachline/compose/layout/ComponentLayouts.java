@@ -31,7 +31,7 @@ import org.reachline.semantics.space.Spaces;
 final class ComponentLayouts {
     private static final int WORK_PER_LOOK_UP = 1 << 14;
     private static final int MOST_LIFTED = 14;
-    private static final int FIRST_LIFT = TaskLayouts.SLOWEST_FIRST + 1;
+    private static final int FIRST_LIFT = TaskLayouts.HUB_ON_TOP + 2;
 
     private final Model model;
     private final Spaces spaces;
@@ -45,6 +45,9 @@ final class ComponentLayouts {
 
     /** The families that have an order of their own, in which they lie on top. */
     private final int[] liftable;
+
+    /** The family with the most signals, of those that change and are no clocks. */
+    private final Optional<Integer> hub;
 
     private record Part(Site site, Component component, Optional<Spaces.Found> found) {
         boolean startsBusy() {
@@ -79,11 +82,17 @@ final class ComponentLayouts {
         kinship = new KeptInstanceGroups(model);
         ceiling = TokenCeiling.of(model);
         kinship.topLevel().forEach(family -> divide(family, meter));
-        graph = new Hypergraph(
-                families.size(), configurations().map(this::signals).toList());
+        List<Hypergraph.Layer> layers = configurations().map(this::signals).toList();
+        graph = new Hypergraph(families.size(), layers);
         usual = oriented(graph);
         int[] changing =
                 Arrays.stream(usual).filter(having(Part::isConstant).negate()).toArray();
+        int[] signalCounts = new int[families.size()];
+        layers.forEach(layer -> layer.edges().stream().flatMapToInt(Arrays::stream).forEach(end -> signalCounts[end]++));
+        hub = Arrays.stream(changing)
+                .filter(having(Part::isClock).negate())
+                .boxed()
+                .max(Comparator.comparingInt(family -> signalCounts[family]));
         int count = Math.min(changing.length, MOST_LIFTED);
         liftable = IntStream.range(0, count)
                 .map(index -> changing[index * changing.length / count])
@@ -110,7 +119,7 @@ final class ComponentLayouts {
     }
 
     /**
-     * Number 0 is the usual order, and 1 has it upside down. After {@link TaskLayouts#SLOWEST_FIRST}, each pair has one family on
+     * Number 0 is the usual order, and 1 has it upside down. From {@link TaskLayouts#HUB_ON_TOP} on, each pair has one family on
      * top, and the others either way up in the order that they would have without it. That cuts a ring open at this family, and
      * lifts a counter above the cycle that it counts.
      */
@@ -118,14 +127,22 @@ final class ComponentLayouts {
         if (number == TaskLayouts.SLOWEST_FIRST) {
             return slowestFirst();
         }
-        if (number < FIRST_LIFT) {
+        if (number < TaskLayouts.HUB_ON_TOP) {
             return turned(usual, number == 1);
         }
-        int top = liftable[(number - FIRST_LIFT) / 2];
+        boolean upsideDown = (number - TaskLayouts.HUB_ON_TOP) % 2 == 1;
+        if (number >= FIRST_LIFT) {
+            return lifted(liftable[(number - FIRST_LIFT) / 2], upsideDown);
+        }
+        return hub.map(top -> Orientation.withClocksLast(lifted(top, upsideDown), having(Part::isClock)))
+                .orElse(usual);
+    }
+
+    private int[] lifted(int top, boolean upsideDown) {
         int[] rest = Arrays.stream(oriented(graph.withoutEdgesAt(top)))
                 .filter(family -> family != top)
                 .toArray();
-        return Ints.concat(new int[] {top}, turned(rest, (number - FIRST_LIFT) % 2 == 1));
+        return Ints.concat(new int[] {top}, turned(rest, upsideDown));
     }
 
     private static int[] turned(int[] order, boolean upsideDown) {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.ordering.Hypergraph;
@@ -24,12 +25,20 @@ final class Orientation {
      * and never rest, go to the very bottom, unless they are so many that this would tear the order apart.
      */
     static int[] of(Hypergraph graph, int[] order, IntPredicate startsBusy, IntPredicate isClock) {
+        return withClocksLast(order, isClock, others -> turned(graph, others, startsBusy));
+    }
+
+    /** Moves the clocks of an order to its bottom, if they are few. No time is saturated below a clock. */
+    static int[] withClocksLast(int[] order, IntPredicate isClock) {
+        return withClocksLast(order, isClock, others -> others);
+    }
+
+    private static int[] withClocksLast(int[] order, IntPredicate isClock, UnaryOperator<int[]> arranged) {
         int[] clocks = Arrays.stream(order).filter(isClock).toArray();
         if (clocks.length > MAX_CLOCKS) {
-            return turned(graph, order, startsBusy);
+            return arranged.apply(order);
         }
-        return Ints.concat(
-                turned(graph, Arrays.stream(order).filter(isClock.negate()).toArray(), startsBusy), clocks);
+        return Ints.concat(arranged.apply(Arrays.stream(order).filter(isClock.negate()).toArray()), clocks);
     }
 
     private static int[] turned(Hypergraph graph, int[] order, IntPredicate startsBusy) {

@@ -20,6 +20,12 @@ public final class TaskLayouts {
      */
     public static final int SLOWEST_FIRST = 2;
 
+    /**
+     * This layout and the next have the <em>hub</em> on top: the component with the most signals, such as a safety relay. The others
+     * follow either way up, and free-running clocks come last.
+     */
+    public static final int HUB_ON_TOP = 3;
+
     private final Model model;
     private final Spaces spaces;
     private final Grain grain;

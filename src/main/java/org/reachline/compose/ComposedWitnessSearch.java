@@ -25,7 +25,7 @@ import org.reachline.model.task.Witness;
  * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short
  * breadth-first search meets the near goals by the fewest moves. A search that the goal's own markings guide meets
  * many far ones. Both go state by state. If that takes long, a {@link CountRetracer} is tried, and then it takes turns with {@link QuickestPaths} on sets.
- * In a plain net, {@link RandomWalks} come before the guided search.
+ * In a plain net, a {@link GreedyWalk} to a deadlock and {@link RandomWalks} come before the guided search.
  */
 final class ComposedWitnessSearch {
     private static final long[] NOT_WORTH_EXPANDING = {};
@@ -125,6 +125,14 @@ final class ComposedWitnessSearch {
     List<Witness> find(CompositionTuning tuning) {
         findNear(tuning);
         if (task.modes.getFirst().layout() instanceof LevelLayout.OfPlaces) {
+            for (Target target : targets) {
+                if (target.goal().kind() == Goal.Kind.DEADLOCK && open.containsKey(target)) {
+                    int[] deadlock =
+                            task.forest.first(requireNonNull(open.get(target)).get());
+                    Visit end = new GreedyWalk(task.modes.getFirst(), meter, deadlock).run(tuning.nearWitnessWork());
+                    noteAll(end, end.state);
+                }
+            }
             new RandomWalks(task.modes.getFirst(), meter)
                     .run(WALKS_FACTOR * tuning.nearWitnessWork(), visit -> noteAll(visit, visit.state), open::isEmpty);
         }

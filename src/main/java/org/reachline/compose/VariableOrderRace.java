@@ -329,7 +329,8 @@ final class VariableOrderRace {
             }
         }
         boolean confirmed = leader != favourite
-                && statesFound(leader, attempt.work() / FIRST_UPSIDE_DOWN_HANDICAP) > attempt.statesFound().doubleValue();
+                && statesFound(leader, attempt.work() / FIRST_UPSIDE_DOWN_HANDICAP)
+                        > attempt.statesFound().doubleValue();
         return confirmed ? leader : favourite;
     }
 

@@ -62,6 +62,15 @@ class ComposerCostTest {
         compose(plant(Family.AGV, 1e8), earlyTrials, PLENTY_BYTES, 4_400);
     }
 
+    /** The usual order takes 2,100 polls. */
+    @Test
+    void putsTheRelayOfASafetyCircuitOnTop() {
+        CompositionTuning usual = CompositionTuning.DEFAULT;
+        CompositionTuning earlyTrials = new CompositionTuning(
+                usual.grain(), usual.tidyBytes(), 6_000_000, usual.nearWitnessWork(), usual.guidedWitnessWork());
+        compose(plant(Family.SAFETY, 1e9), earlyTrials, PLENTY_BYTES, 1_600);
+    }
+
     /** Ticking only new parts takes seven times as many polls. */
     @Test
     void ticksWholeSetsWherePhasesMixFreely() {
@@ -70,7 +79,7 @@ class ComposerCostTest {
 
     @Test
     void findsTheDeadlockThatEveryPhilosopherMustAgreeOn() {
-        String table = repeat(100, """
+        String table = repeat(1_000, """
                 place fork%1$d = 1, think%1$d = 1, left%1$d, right%1$d, eat%1$d
                 transition a%1$d : think%1$d + fork%1$d -> left%1$d  transition b%1$d : left%1$d + fork%2$d -> eat%1$d
                 transition c%1$d : think%1$d + fork%2$d -> right%1$d  transition d%1$d : right%1$d + fork%1$d -> eat%1$d
@@ -79,7 +88,7 @@ class ComposerCostTest {
         Model model = Models.parse("module Table {" + table + "} configuration C { instance t : Table }");
         assertThat(compose(model, CompositionTuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
                 .singleElement()
-                .matches(witness -> witness.moves().size() == 100);
+                .matches(witness -> witness.moves().size() == 1_000);
     }
 
     @Test

@@ -88,7 +88,8 @@ final class ComponentLayouts {
         int[] changing =
                 Arrays.stream(usual).filter(having(Part::isConstant).negate()).toArray();
         int[] signalCounts = new int[families.size()];
-        layers.forEach(layer -> layer.edges().stream().flatMapToInt(Arrays::stream).forEach(end -> signalCounts[end]++));
+        layers.forEach(
+                layer -> layer.edges().stream().flatMapToInt(Arrays::stream).forEach(end -> signalCounts[end]++));
         hub = Arrays.stream(changing)
                 .filter(having(Part::isClock).negate())
                 .boxed()

@@ -38,7 +38,8 @@ final class Orientation {
         if (clocks.length > MAX_CLOCKS) {
             return arranged.apply(order);
         }
-        return Ints.concat(arranged.apply(Arrays.stream(order).filter(isClock.negate()).toArray()), clocks);
+        return Ints.concat(
+                arranged.apply(Arrays.stream(order).filter(isClock.negate()).toArray()), clocks);
     }
 
     private static int[] turned(Hypergraph graph, int[] order, IntPredicate startsBusy) {

@@ -1,8 +1,10 @@
 package org.reachline.states.encoding.structure;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +22,13 @@ public final class PlaceConcurrency {
     private final BitSet markable = new BitSet();
     private final BitSet fireable = new BitSet();
     private final BitSet pending = new BitSet();
+
+    /** The fireable transitions in the order of their first firing, which follows the flow of tokens. */
+    private final List<Integer> inFlowOrder = new ArrayList<>();
+
+    /** Transitions that may have become fireable. */
+    private final Queue<Integer> candidates = new ArrayDeque<>();
+
     private final BitSet changed = new BitSet();
     private final BitSet needingNothing = new BitSet();
 
@@ -47,10 +56,11 @@ public final class PlaceConcurrency {
         });
         pending.set(0, transitions.size());
         while (!pending.isEmpty()) {
-            for (int index = pending.nextSetBit(0); index >= 0; index = pending.nextSetBit(index + 1)) {
-                pending.clear(index);
-                onWork.accept(transitions.get(index).size() * (1 + declared.length / 1024));
-                fire(index);
+            // In this order one sweep carries a change down a whole line, however the transitions are numbered.
+            List.copyOf(inFlowOrder).forEach(this::fireIfPending);
+            pending.stream().filter(index -> !fireable.get(index)).forEach(candidates::add);
+            while (!candidates.isEmpty()) {
+                fireIfPending(candidates.remove());
             }
             changed.stream().forEach(place -> needing.get(place).forEach(pending::set));
             changed.clear();
@@ -76,6 +86,14 @@ public final class PlaceConcurrency {
         return fireable.stream().mapToObj(all::get).toList();
     }
 
+    private void fireIfPending(int index) {
+        if (pending.get(index)) {
+            pending.clear(index);
+            onWork.accept(transitions.get(index).size() * (1 + concurrent.length / 1024));
+            fire(index);
+        }
+    }
+
     /** Inhibitor arcs are left out, which can only add markings. */
     private void fire(int index) {
         List<PlaceEffect> effects = transitions.get(index);
@@ -89,7 +107,10 @@ public final class PlaceConcurrency {
                 beside.and(concurrent[effect.place()]);
             }
         }
-        fireable.set(index);
+        if (!fireable.get(index)) {
+            fireable.set(index);
+            inFlowOrder.add(index);
+        }
         BitSet after = new BitSet();
         effects.stream().filter(effect -> effect.leastAfter() > 0).forEach(effect -> after.set(effect.place()));
         for (PlaceEffect effect : effects) {
@@ -107,13 +128,13 @@ public final class PlaceConcurrency {
         others.andNot(concurrent[place]);
         if (!markable.get(place)) {
             markable.set(place);
-            needing.get(place).forEach(pending::set);
+            candidates.addAll(needing.get(place));
             pending.or(needingNothing);
         } else if (others.isEmpty()) {
             return;
         }
         concurrent[place].or(others);
-        changed.set(place);
+        needing.get(place).forEach(pending::set);
         onWork.accept(others.cardinality() / 16);
         for (int other = others.nextSetBit(0); other >= 0; other = others.nextSetBit(other + 1)) {
             concurrent[other].set(place);

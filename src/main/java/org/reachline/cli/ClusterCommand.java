@@ -2,13 +2,17 @@ package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.TextTable;
 import org.reachline.check.report.Wording;
@@ -17,6 +21,7 @@ import org.reachline.cli.option.MemberAddresses;
 import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.process.LocalCluster;
 import org.reachline.cluster.process.NodeProcess;
@@ -30,8 +35,11 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "cluster",
-        description = "Run a cluster on this machine (up, ps, down), or create one for many (init, form).")
+        description =
+                "Run a cluster on this machine (up, ps, down), create one for many (init, form), or empty a node (drain).")
 final class ClusterCommand {
+    private static final Duration DRAIN_POLL = Duration.ofMillis(200);
+
     @Spec
     private CommandSpec spec;
 
@@ -130,6 +138,42 @@ final class ClusterCommand {
                     Path data)
             throws IOException {
         Node.formCatalog(connection.read(), data);
+    }
+
+    @Command(
+            name = "drain",
+            description =
+                    "Move a node's work and its part of the store to the others, and return when it is empty. It gets no work until it is started again.")
+    void drain(
+            @Mixin ConnectionOption connection,
+            @Parameters(arity = "1..*", paramLabel = "NODE", description = "A name that 'status' shows.")
+                    List<String> names)
+            throws IOException, InterruptedException {
+        ClusterFile cluster = connection.read();
+        cluster.credentials().requireOperator();
+        try (ClusterClient client = new ClusterClient(cluster)) {
+            ClusterStatus status = client.status();
+            List<String> up =
+                    Lists.transform(status.nodes(), node -> node.peer().name());
+            names.forEach(name -> checkArgument(
+                    up.contains(name),
+                    "no node named %s is up, so none was drained; these are: %s",
+                    name,
+                    Wording.some(up)));
+            Set<String> full = new LinkedHashSet<>(names);
+            while (!full.isEmpty()) {
+                for (String name : List.copyOf(full)) {
+                    if (client.drain(name)) {
+                        full.remove(name);
+                        out().println(name + " is empty"
+                                + (status.catalog().contains(name)
+                                        ? ", but is still a member of the catalog."
+                                        : ", and can be stopped."));
+                    }
+                }
+                Thread.sleep(DRAIN_POLL);
+            }
+        }
     }
 
     private PrintWriter out() {

@@ -3,6 +3,7 @@ package org.reachline.cluster;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
@@ -37,6 +38,7 @@ public record ClusterStatus(
      *
      * @param speedPercent of the median node's speed
      * @param slow whether it is so slow that it gets only work that the others cannot hold
+     * @param draining whether it is drained or being stopped, and so gets no work
      */
     public record NodeStatus(
             Peer peer,
@@ -47,7 +49,8 @@ public record ClusterStatus(
             long usedMemoryBytes,
             long freeDiskBytes,
             int speedPercent,
-            boolean slow) {
+            boolean slow,
+            boolean draining) {
         public NodeStatus {
             busyThreads = Math.min(busyThreads, threads);
         }
@@ -56,6 +59,20 @@ public record ClusterStatus(
     /** A node that was given up within the last day, and that has not come back. */
     public record LostNode(Peer peer, long lostMillis) {}
 
-    /** How many jobs and tasks are at each stage. Ended jobs count for as long as they are kept. */
-    public record Backlog(int queuedJobs, int runningJobs, int endedJobs, int queuedTasks, int runningTasks) {}
+    /**
+     * How many jobs and tasks are at each stage. Ended jobs count for as long as they are kept.
+     *
+     * @param coresWanted how many cores all that work could use now
+     * @param secondsLeft an estimate of the time until the last job ends, or null if there is none
+     */
+    public record Backlog(
+            int queuedJobs,
+            int runningJobs,
+            int endedJobs,
+            int queuedTasks,
+            int runningTasks,
+            int coresWanted,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long secondsLeft) {}
 }

@@ -43,6 +43,9 @@ public final class StatusReport {
                         backlog.queuedTasks(),
                         Wording.count(status.progress().states(), "state"),
                         Wording.number(status.progress().frontier())));
+        if (backlog.coresWanted() > 0) {
+            lines.add("Cores: the work could use " + Wording.number(backlog.coresWanted()));
+        }
         OwnerTime time = status.progress().time();
         if (time.totalMillis() > 0) {
             lines.add("Time:  " + shares(time));
@@ -91,7 +94,7 @@ public final class StatusReport {
                     peer.machine(),
                     peer.host() + ":" + peer.port(),
                     node.release(),
-                    withSlowness(peer.name().equals(status.leader()) ? "leader" : role, node),
+                    withCondition(peer.name().equals(status.leader()) ? "leader" : role, node),
                     node.busyThreads() + " of " + node.threads(),
                     Wording.number(node.usedMemoryBytes() >> 20) + " of " + Wording.number(node.memoryBytes() >> 20),
                     Wording.number(node.freeDiskBytes() >> 20));
@@ -109,8 +112,13 @@ public final class StatusReport {
         return status.down().contains(member) ? "catalog, DOWN" : "catalog, starting";
     }
 
-    private static String withSlowness(String role, ClusterStatus.NodeStatus node) {
-        return node.slow() ? (role.isEmpty() ? "" : role + ", ") + "SLOW at " + node.speedPercent() + "%" : role;
+    private static String withCondition(String role, ClusterStatus.NodeStatus node) {
+        return Stream.of(
+                        role,
+                        node.slow() ? "SLOW at " + node.speedPercent() + "%" : "",
+                        node.draining() ? "draining" : "")
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(", "));
     }
 
     private static List<String> jobs(List<JobSummary> jobs) {

@@ -67,14 +67,17 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         return new PartStore(store);
     }
 
-    /** See {@link NodeExplorer#beginToLeave}. */
+    @Override
     public void beginToLeave() {
         explorer.beginToLeave();
+        store.beginToLeave();
     }
 
-    /** Tells whether it is leaving with checkpoints that other nodes may yet want to read. */
+    @Override
     public boolean holdsWantedFiles() {
-        return explorer.shouldLinger() && storeNodes.size() > 1 && !storedRuns().isEmpty();
+        boolean othersStay = storeNodes.stream().anyMatch(node -> !node.equals(self));
+        return !store.isHandedOver()
+                || (explorer.shouldLinger() && othersStay && !storedRuns().isEmpty());
     }
 
     @Override

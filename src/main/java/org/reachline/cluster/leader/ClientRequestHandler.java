@@ -240,7 +240,9 @@ public final class ClientRequestHandler {
     }
 
     private void requireNodes(int spread) {
-        int nodes = spread == 0 ? 0 : scheduler.nodes().size();
+        long nodes = spread == 0
+                ? 0
+                : scheduler.nodes().stream().filter(node -> !node.draining()).count();
         if (spread > nodes) {
             if (!scheduler.settled()) {
                 throw new UnavailableException("the nodes are still joining a new leader");

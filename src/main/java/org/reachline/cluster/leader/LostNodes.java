@@ -57,6 +57,11 @@ final class LostNodes {
         }
     }
 
+    /** Notes that a node has gone as planned. */
+    void forget(Peer node) {
+        up.remove(node.name());
+    }
+
     void joined(Peer node) {
         byName.remove(node.name());
         awaited.remove(node.name());

@@ -69,6 +69,10 @@ final class Metrics {
                 "states.open",
                 "States that running tasks have stored",
                 () -> scheduler.progress().states());
+        gauge(
+                "cores.wanted",
+                "Cores that the present work could use",
+                () -> scheduler.backlog().coresWanted());
         gauge("nodes", "Nodes that the leader hears", () -> scheduler.nodes().size());
         gauge("nodes.slow", "Nodes that are too slow to be given work", sum(node -> node.slow() ? 1 : 0));
         gauge("threads", "Threads of all nodes", sum(NodeStatus::threads));

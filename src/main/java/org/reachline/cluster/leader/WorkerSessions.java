@@ -209,9 +209,14 @@ final class WorkerSessions {
     }
 
     private void close(WorkerSession session, String cause) {
-        LOG.warn("Node {} is lost: {}", session.peer().name(), cause);
-        lead.meters().counter("reachline.nodes.lost").increment();
-        lost.add(session.peer());
+        if (scheduler.isDrained(session.peer().name())) {
+            LOG.info("Node {} was drained, and has left", session.peer().name());
+            lost.forget(session.peer());
+        } else {
+            LOG.warn("Node {} is lost: {}", session.peer().name(), cause);
+            lead.meters().counter("reachline.nodes.lost").increment();
+            lost.add(session.peer());
+        }
         byNumber.remove(session.number());
         scheduler.leave(session.peer().name());
     }

@@ -45,6 +45,9 @@ sealed interface ClientRequest {
 
     record GetMetrics() implements ClientRequest {}
 
-    /** The one request that any node answers itself. The caller says whether it must also be a catalog member. */
+    /** Any node answers this itself, with whether it is empty. */
+    record Drain() implements ClientRequest {}
+
+    /** Any node answers this itself. The caller says whether it must also be a catalog member. */
     record IsReady(boolean asMember) implements ClientRequest {}
 }

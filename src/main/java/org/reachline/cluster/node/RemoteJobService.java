@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -151,6 +152,24 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
+    public CompletableFuture<Boolean> drain(String name) {
+        return status().thenCompose(status -> {
+            ClusterStatus.NodeStatus node = status.nodes().stream()
+                    .filter(one -> one.peer().name().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new ConflictException("no node of that name is up; 'status' lists the nodes"));
+            // Until the leader knows, it may give more work to a node that is empty.
+            return sendTo(
+                            node.peer(),
+                            "the node",
+                            new ClientRequest.Drain(),
+                            Duration.ZERO,
+                            response -> response.value(Boolean.class))
+                    .thenApply(empty -> empty && node.draining() && node.busyThreads() == 0);
+        });
+    }
+
+    @Override
     public CompletableFuture<String> metrics() {
         return call(new ClientRequest.GetMetrics(), String.class);
     }
@@ -207,10 +226,15 @@ final class RemoteJobService implements JobService {
             return CompletableFuture.failedFuture(
                     new UnavailableException("the catalog has no leader; a majority of its members must be up"));
         }
+        return sendTo(to.get(), "the leader", request, wait, decoder);
+    }
+
+    private <T> CompletableFuture<T> sendTo(
+            Peer to, String role, ClientRequest request, Duration wait, Function<Response, T> decoder) {
         return transport
-                .call(to.get(), Topic.SCHEDULE, Cbor.write(request), wait.plus(RequestServer.TIME_LIMIT))
+                .call(to, Topic.SCHEDULE, Cbor.write(request), wait.plus(RequestServer.TIME_LIMIT))
                 .exceptionally(_ -> {
-                    throw new UnavailableException("the leader " + to.get().name() + " does not answer");
+                    throw new UnavailableException(role + " " + to.name() + " does not answer");
                 })
                 .thenApplyAsync(bytes -> decoder.apply(Cbor.read(bytes, Response.class)), DECODERS);
     }

@@ -87,6 +87,7 @@ final class RequestServer {
             case ClientRequest.GetStatus _ -> atDesk(ClientRequestHandler::status);
             case ClientRequest.GetMetrics _ ->
                 CompletableFuture.completedFuture(term().meters().scrape());
+            case ClientRequest.Drain _ -> CompletableFuture.completedFuture(roles.drain());
             case ClientRequest.IsReady(boolean asMember) -> CompletableFuture.completedFuture(isReady(asMember));
         };
     }

@@ -81,6 +81,11 @@ final class Roles implements EventLoop.Handler {
         return worker.misfit();
     }
 
+    /** See {@link NodeWorker#drain}. */
+    boolean drain() {
+        return worker.drain();
+    }
+
     @Override
     public void receive(Packet packet, Sender sender) {
         switch (packet) {

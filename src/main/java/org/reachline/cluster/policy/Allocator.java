@@ -15,6 +15,9 @@ import java.util.List;
  * <p>A few short tasks may run beyond the cores that there are. They then share a core with another.
  */
 public final class Allocator {
+    /** No search has been shown to gain from more. */
+    private static final int MOST_CORES_WANTED = 1_000;
+
     private Allocator() {}
 
     /**
@@ -30,5 +33,11 @@ public final class Allocator {
         Hysteresis.settle(admitted, capacity);
         TaskAdmission.startOnIdleCores(grants, capacity);
         return grants.stream().mapToInt(grant -> grant.cores).toArray();
+    }
+
+    /** Returns how many cores a task could use now, for their speed or for their memory, if there were any number of them. */
+    public static int coresWanted(Demand demand, long bytesPerCore) {
+        Grant grant = new Grant(demand, new Capacity(MOST_CORES_WANTED, bytesPerCore, 1));
+        return Math.max(grant.leastCores, grant.usefulCores);
     }
 }

@@ -67,6 +67,12 @@ public interface JobService extends TokenService {
 
     CompletableFuture<ClusterStatus> status();
 
+    /**
+     * Has a node give its work and its files to others, and take no more until it is started again. Completes with whether that is done, or
+     * fails with {@link ConflictException} if no such node is up.
+     */
+    CompletableFuture<Boolean> drain(String node);
+
     /** Returns the leader's metrics in the Prometheus text format. */
     CompletableFuture<String> metrics();
 }

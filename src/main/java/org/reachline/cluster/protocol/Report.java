@@ -26,6 +26,9 @@ public sealed interface Report extends SessionMessage {
     /** This is its process's first session, so it holds nothing that an earlier leader gave its node. */
     record StartedAnew() implements Report {}
 
+    /** The operator has drained it, so it is to have no work until its process ends. */
+    record Draining() implements Report {}
+
     /** It was given this job in an earlier session. */
     record Driving(DriverId driver) implements Report {}
 

@@ -68,6 +68,7 @@ final class Fleet {
     private long usableUntilMillis = Long.MIN_VALUE;
 
     private boolean slowNodesSetAside;
+    private int drainedNodes;
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
 
@@ -170,7 +171,7 @@ final class Fleet {
                 .filter(host -> !host.hasDisk() && !host.diskIsFull())
                 .collect(Collectors.toSet());
         silentDisks.keySet().retainAll(silent);
-        if (!silent.isEmpty() && withDisk().size() < hosts.size()) {
+        if (!silent.isEmpty() && withDisk().size() < size()) {
             silent.forEach(host -> silentDisks.putIfAbsent(
                     host, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS)));
         }
@@ -178,21 +179,40 @@ final class Fleet {
 
     /** Returns those whose disk hangs, if there are others that can take their work. */
     List<WorkerHost> toRelieve() {
-        return all().stream().anyMatch(host -> host.hasDisk() && works(host))
+        return all().stream().anyMatch(host -> host.hasDisk() && !host.drained && works(host))
                 ? all().stream().filter(WorkerHost::diskHangs).toList()
                 : List.of();
     }
 
     /** Leaves out the catalog's members, if the cluster is large enough to do without them, and not only they have room. */
     List<WorkerHost> offCatalog(Collection<WorkerHost> candidates) {
-        return withDisk().stream().allMatch(this::isMember) ? List.copyOf(candidates) : sparingMembers(candidates);
+        return withDisk().stream().allMatch(this::isMember)
+                ? List.copyOf(candidates)
+                : sparingMembers(candidates, size());
     }
 
-    /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
-    List<WorkerHost> sparingMembers(Collection<WorkerHost> candidates) {
+    /** Returns the nodes that stay, without the catalog's members if there are enough others. */
+    List<WorkerHost> background() {
+        List<WorkerHost> staying =
+                all().stream().filter(host -> !host.leaving()).toList();
+        return sparingMembers(staying, staying.size());
+    }
+
+    private List<WorkerHost> sparingMembers(Collection<WorkerHost> candidates, int nodes) {
         return candidates.stream()
-                .filter(host -> hosts.size() < SPARED_MEMBERS_NODES || !isMember(host))
+                .filter(host -> nodes < SPARED_MEMBERS_NODES || !isMember(host))
                 .toList();
+    }
+
+    void drain(WorkerHost host) {
+        drainedNodes += host.drained ? 0 : 1;
+        host.drained = true;
+        usableUntilMillis = Long.MIN_VALUE;
+    }
+
+    /** Returns how many nodes are in session and not drained. */
+    int size() {
+        return hosts.size() - drainedNodes;
     }
 
     void add(WorkerHost host) {
@@ -204,10 +224,16 @@ final class Fleet {
     }
 
     WorkerHost remove(String name, long nowMillis) {
-        expect(hosts.size(), nowMillis);
         usableUntilMillis = Long.MIN_VALUE;
         WorkerHost host = requireNonNull(hosts.remove(name));
         noteLost(name, nowMillis);
+        if (host.drained) {
+            // No task is to wait for its return.
+            drainedNodes--;
+            expectedNodes--;
+            return host;
+        }
+        expect(hosts.size() + 1, nowMillis);
         missing.values().removeIf(node -> nowMillis >= node.untilMillis());
         missing.put(name, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
@@ -259,8 +285,9 @@ final class Fleet {
 
     /** Returns those whose disk has room, or all if none that takes tasks has. */
     List<WorkerHost> withDisk() {
-        List<WorkerHost> roomy = all().stream().filter(WorkerHost::hasDisk).toList();
-        return roomy.stream().anyMatch(this::works) ? roomy : List.copyOf(all());
+        List<WorkerHost> present = all().stream().filter(host -> !host.drained).toList();
+        List<WorkerHost> roomy = present.stream().filter(WorkerHost::hasDisk).toList();
+        return roomy.stream().anyMatch(this::works) ? roomy : present;
     }
 
     /** Returns the largest group that can be had once every silent node has spoken or been given up. */
@@ -289,9 +316,7 @@ final class Fleet {
     }
 
     private boolean works(WorkerHost host) {
-        return leads(host)
-                ? hosts.size() < DEDICATED_LEADER_NODES
-                : hosts.size() < DEDICATED_MEMBERS_NODES || !isMember(host);
+        return leads(host) ? size() < DEDICATED_LEADER_NODES : size() < DEDICATED_MEMBERS_NODES || !isMember(host);
     }
 
     private boolean isMember(WorkerHost host) {

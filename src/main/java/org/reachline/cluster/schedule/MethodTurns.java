@@ -76,9 +76,8 @@ final class MethodTurns {
                 search.attempt != null
                         && search.attempt.seats().size() > 1
                         && 2 * search.history.progress().memoryBytes()
-                                < fleet.all().size()
-                                        * search.attempt.coordinator().memoryBytes();
-            case ROOM_FOR_ONE -> fleet.all().size() == 1 && (search.hasLackedMemory() || composition.hasLackedMemory());
+                                < fleet.size() * search.attempt.coordinator().memoryBytes();
+            case ROOM_FOR_ONE -> fleet.size() == 1 && (search.hasLackedMemory() || composition.hasLackedMemory());
         });
         return circumstances;
     }

@@ -51,6 +51,7 @@ public final class Scheduler {
     private final Evacuation evacuation;
     private final CheckpointKeepers keepers;
     private final Takeover takeover;
+    private final BacklogForecast forecast;
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
@@ -69,6 +70,7 @@ public final class Scheduler {
         evacuation = new Evacuation(fleet, runs, attempts, drivers);
         keepers = new CheckpointKeepers(lead, fleet, runs, attempts, orphans);
         takeover = new Takeover(now());
+        forecast = new BacklogForecast(fleet, drivers, runs);
         lead.jobs()
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
@@ -128,6 +130,13 @@ public final class Scheduler {
         boolean explained = witnesses.stream().anyMatch(suspicion -> suspicion.explains(loss));
         witnesses.forEach(suspicion -> suspicion.witness(loss, explained));
         drivers.all().forEach(job -> job.seekLastResort(fleet, lead.notes()));
+    }
+
+    /** Tells whether a node is drained, and may therefore go for good. The catalog misses a member all the same. */
+    public boolean isDrained(String node) {
+        return fleet.find(node)
+                .filter(host -> host.drained && !host.catalogMember)
+                .isPresent();
     }
 
     /** Notes why a worker in session is about to leave, and tells whether that is news. */
@@ -238,14 +247,14 @@ public final class Scheduler {
 
     /** Returns the nodes that can take on a lasting duty without slowing the catalog. */
     public List<Peer> backgroundNodes() {
-        return fleet.sparingMembers(fleet.all()).stream().map(WorkerHost::peer).toList();
+        return fleet.background().stream().map(WorkerHost::peer).toList();
     }
 
-    /** Returns all the others. */
+    /** Returns the others that stay. */
     public List<Peer> sparedNodes() {
-        Set<WorkerHost> background = Set.copyOf(fleet.sparingMembers(fleet.all()));
+        Set<WorkerHost> background = Set.copyOf(fleet.background());
         return fleet.all().stream()
-                .filter(host -> !background.contains(host))
+                .filter(host -> !background.contains(host) && !host.leaving())
                 .map(WorkerHost::peer)
                 .toList();
     }
@@ -260,7 +269,9 @@ public final class Scheduler {
                 drivers.driven(),
                 lead.jobs().endedJobs(),
                 waitingTasks(),
-                runs.tasks().size() - waitingTasks());
+                runs.tasks().size() - waitingTasks(),
+                forecast.coresWanted(now()),
+                null);
     }
 
     /** Passes on the answers that single nodes have found for short jobs while there was no leader. */
@@ -342,6 +353,7 @@ public final class Scheduler {
         switch (report) {
             case Report.Hello _ -> {}
             case Report.StartedAnew _ -> host.startedAnew = true;
+            case Report.Draining _ -> fleet.drain(host);
             case Report.Driving(DriverId id) when takingOver -> drivers.adopt(host, id);
             case Report.Driving(DriverId id) -> host.send(new LeaderOrder.DropJob(id));
             case Report.OfJob ofJob ->

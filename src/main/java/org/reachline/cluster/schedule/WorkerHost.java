@@ -60,6 +60,9 @@ final class WorkerHost {
 
     long slowSinceMillis;
 
+    /** Whether the operator has drained it. It then counts as absent, for as long as its process lives. */
+    boolean drained;
+
     /** What its process has said of its end. */
     Optional<Packet.Farewell> farewell = Optional.empty();
 
@@ -169,9 +172,9 @@ final class WorkerHost {
         return farewell.isPresent() ? NodeLoss.Cause.STOPPED : NodeLoss.Cause.UNKNOWN;
     }
 
-    /** Whether its process has been told to end, and waits until it has handed its work over. */
+    /** Whether it is drained, or its process has been told to end and waits until it has handed its work over. */
     boolean leaving() {
-        return farewell.filter(words -> !words.failed()).isPresent();
+        return drained || farewell.filter(words -> !words.failed()).isPresent();
     }
 
     int speedPercent() {
@@ -214,6 +217,7 @@ final class WorkerHost {
                 vitals.usedMemoryBytes(),
                 Math.max(0, vitals.freeDiskBytes()),
                 speedPercent(),
-                slow);
+                slow,
+                leaving());
     }
 }

@@ -74,6 +74,7 @@ final class ApiRoutes {
                 (context, _) -> Replies.send(context, jobs(context).status().join()));
         routes.post(TokenRoutes.CREATE, taking(List.of(), tokens::create));
         routes.post(TokenRoutes.REVOKE, taking(List.of(), tokens::revoke));
+        routes.post(DrainRoute.PATH, taking(List.of(), new DrainRoute(uploads)::drain));
         get(routes, ALIVE, List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT));
         get(routes, "/metrics", List.of(), this::metrics);
         new BulkRoutes(filter, uploads, rooms).addTo(routes);

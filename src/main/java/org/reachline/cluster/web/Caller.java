@@ -43,9 +43,9 @@ record Caller(@Nullable String holder, JobService jobs, Runnable admission) {
         return holder;
     }
 
-    void requireOperator() {
+    void requireOperator(String action) {
         if (holder != null) {
-            throw new ForbiddenException("a token cannot make or revoke tokens; this needs the cluster's secret");
+            throw new ForbiddenException("a token cannot " + action + "; this needs the cluster's secret");
         }
     }
 }

@@ -174,15 +174,20 @@ public final class ClusterClient implements AutoCloseable {
         return new String(body(members.send("/metrics", null, Duration.ZERO)), StandardCharsets.UTF_8);
     }
 
+    /** Begins to drain a node, unless that has begun, and tells whether it is empty. */
+    public boolean drain(String node) {
+        return read(post(DrainRoute.PATH, new DrainRoute.Named(node)), DrainRoute.Drained.class)
+                .empty();
+    }
+
     /** Makes a token. A repeated request may leave a further one, which nobody has. */
     public IssuedToken createToken(String owner, Duration lifetime) {
-        return read(
-                onTokens(TokenRoutes.CREATE, new TokenRoutes.Wanted(owner, lifetime.toSeconds())), IssuedToken.class);
+        return read(post(TokenRoutes.CREATE, new TokenRoutes.Wanted(owner, lifetime.toSeconds())), IssuedToken.class);
     }
 
     /** Ends all tokens of an owner, and tells whether that one ever had any. */
     public boolean revokeTokens(String owner) {
-        return read(onTokens(TokenRoutes.REVOKE, new TokenRoutes.Named(owner)), TokenRoutes.Revoked.class)
+        return read(post(TokenRoutes.REVOKE, new TokenRoutes.Named(owner)), TokenRoutes.Revoked.class)
                 .known();
     }
 
@@ -192,7 +197,7 @@ public final class ClusterClient implements AutoCloseable {
         members.close();
     }
 
-    private HttpResponse<byte[]> onTokens(String path, Object request) {
+    private HttpResponse<byte[]> post(String path, Object request) {
         return members.send(path, Replies.line(request), Duration.ZERO);
     }
 

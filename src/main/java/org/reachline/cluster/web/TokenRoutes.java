@@ -76,7 +76,7 @@ record TokenRoutes(Credentials credentials, Uploads uploads) {
     }
 
     private <T> T read(Context context, Class<T> type, Function<T, String> name) throws IOException {
-        Caller.of(context).requireOperator();
+        Caller.of(context).requireOperator("make or revoke tokens");
         T request = uploads.receive(context, body -> Json.readStrictly(body, type));
         // A name is logged and stored.
         checkArgument(

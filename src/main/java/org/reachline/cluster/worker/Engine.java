@@ -37,6 +37,14 @@ public interface Engine extends TaskEngine {
     /** Tells whether this node has a part in any search, whoever coordinates it. Any thread may ask. */
     boolean explores();
 
+    /** Notes that this node is to be stopped, so that others take over its copies of checkpoints and its part of the store. */
+    default void beginToLeave() {}
+
+    /** Tells whether it is leaving with files that other nodes may yet want to read. Any thread may ask. */
+    default boolean holdsWantedFiles() {
+        return false;
+    }
+
     /** A job being driven. Its ending fails if this node could not drive it, and another perhaps can. */
     record Driver(CompletableFuture<JobEnding> ending, Runnable cancel) {}
 

@@ -31,6 +31,7 @@ public final class NodeWorker {
     private long holdingAtMillis = Long.MIN_VALUE;
     private volatile List<String> namesOfWork = List.of();
     private volatile boolean hearsLeader;
+    private boolean draining;
 
     /** The seed differs at each start of the node. */
     public NodeWorker(
@@ -66,6 +67,16 @@ public final class NodeWorker {
     /** Any thread may ask. */
     public boolean hearsLeader() {
         return hearsLeader;
+    }
+
+    /** Has this and all later leaders move its work to other nodes, and tells whether nothing is left here that others need. */
+    public boolean drain() {
+        if (!draining) {
+            draining = true;
+            engine.beginToLeave();
+            uplink.send(new Report.Draining());
+        }
+        return idle() && !engine.holdsWantedFiles();
     }
 
     /** Has the leader or its successor told, if there ever was one, why this process ends. Any thread may call it. */
@@ -107,6 +118,9 @@ public final class NodeWorker {
             uplink.send(hello);
             if (offer.toNewProcess()) {
                 uplink.send(new Report.StartedAnew());
+            }
+            if (draining) {
+                uplink.send(new Report.Draining());
             }
             work.repeat();
         }

@@ -22,7 +22,7 @@ final class IncomingOffers implements AutoCloseable {
     /** They take some 50 MB of heap. */
     private static final int MOST_OFFERS = 200_000;
 
-    private static final int COPYING_THREADS = 2;
+    private static final int COPYING_THREADS = 4;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final StoreNodes nodes;

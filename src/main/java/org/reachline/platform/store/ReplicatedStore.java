@@ -74,6 +74,9 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private final ExecutorService readers = ThreadPools.refusing("store-read-", DISK_THREADS, MAX_QUEUED_REQUESTS);
     private final ExecutorService writers = ThreadPools.refusing("store-write-", DISK_THREADS, MAX_QUEUED_REQUESTS);
 
+    private volatile boolean leaving;
+    private volatile boolean handedOver;
+
     private ReplicatedStore(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
 
         this.local = local;
@@ -90,16 +93,21 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     static ReplicatedStore start(Transport transport, FolderStore local, Supplier<List<Peer>> peers, Ticker clock) {
         ReplicatedStore store = new ReplicatedStore(transport, local, peers);
         transport.serve(Topic.STORE, store::serve);
-        store.offerer.execute(() -> keepOffering(new OutgoingOffers(store.nodes, local, clock)));
+        store.offerer.execute(() -> store.keepOffering(new OutgoingOffers(store.nodes, local, clock)));
         return store;
     }
 
-    private static void keepOffering(OutgoingOffers offers) {
+    private void keepOffering(OutgoingOffers offers) {
         try {
-            while (true) {
+            while (!leaving) {
                 offers.advance();
                 Thread.sleep(LOOK_AT_NODES);
             }
+            StoreHandOver handOver = new StoreHandOver(nodes, local);
+            while (!handOver.advance()) {
+                Thread.sleep(LOOK_AT_NODES);
+            }
+            handedOver = true;
         } catch (InterruptedException closing) {
             Thread.currentThread().interrupt();
         }
@@ -175,6 +183,16 @@ public final class ReplicatedStore implements Store, AutoCloseable {
                             failed.stream().map(Peer::name).sorted().toList());
         }
         return false;
+    }
+
+    /** Starts to copy to other nodes the values that would else be lost with this one. It takes no offers from now on. */
+    public void beginToLeave() {
+        leaving = true;
+    }
+
+    /** Whether it is leaving, and the nodes that stay have all of its values that they can take. */
+    public boolean isHandedOver() {
+        return handedOver;
     }
 
     /** Whether a fault may be why a value was lately not stored or not found. Otherwise there was no room for it. */
@@ -274,7 +292,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
             }
             case StoreRequest.Fetch fetch ->
                 new Reply(local.export(fetch.name()).orElse(null), local.isFailing());
-            case StoreRequest.Offer offer -> incoming.take(offer);
+            case StoreRequest.Offer offer -> leaving ? StoreRequest.OfferReply.REFUSAL : incoming.take(offer);
             case StoreRequest.Stage stage -> Reply.written(local.stage(stage.key(), stage.value(), stage.ticket()));
             case StoreRequest.Publish publish -> Reply.written(local.publish(publish.key(), publish.ticket()));
         };

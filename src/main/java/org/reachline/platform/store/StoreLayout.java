@@ -62,6 +62,10 @@ final class StoreLayout {
         return peers.equals(nodes);
     }
 
+    boolean has(Peer node) {
+        return hashes.containsKey(node);
+    }
+
     List<Peer> homes(String name) {
         return choose(name, _ -> false).holders();
     }

@@ -29,7 +29,10 @@ sealed interface StoreRequest {
     record Offered(String name, long unusedMillis) {}
 
     /** The names of the offered values that a node holds, and of those that it wants. It has no room for the others. */
-    record OfferReply(List<String> held, List<String> wanted, boolean failing) {}
+    record OfferReply(List<String> held, List<String> wanted, boolean failing) {
+        /** Has the sender pass this node over. */
+        static final OfferReply REFUSAL = new OfferReply(List.of(), List.of(), true);
+    }
 
     /**
      * The value that was asked for, or an empty one for a write that worked.

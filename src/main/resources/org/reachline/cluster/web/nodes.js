@@ -29,6 +29,7 @@ export function nodesView(root) {
       tile(`${total("busy_threads")} of ${total("threads")}`, "threads busy"),
       tile(number(backlog.running_tasks), "tasks on those threads"),
       tile(number(backlog.queued_tasks), "tasks queued"),
+      tile(number(backlog.cores_wanted), "cores wanted"),
       tile(rate === null ? "–" : number(Math.round(rate)), "states/s"),
     );
     const rows = [
@@ -40,7 +41,9 @@ export function nodesView(root) {
       ]),
       ...nodes.map((node) => [
         rowHeading(node.peer.name),
-        node.slow ? alarm(slowness(role(node.peer.name), node)) : role(node.peer.name),
+        node.slow
+          ? alarm(slowness(role(node.peer.name), node))
+          : [role(node.peer.name), node.draining && "draining"].filter(Boolean).join(", "),
         ...place(node.peer),
         node.release,
         load(node.busy_threads, node.threads, number),

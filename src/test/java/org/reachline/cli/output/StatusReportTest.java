@@ -34,7 +34,7 @@ class StatusReportTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                new ClusterStatus.Backlog(0, 0, 0, 0, 0),
+                new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null),
                 Progress.NONE,
                 List.of());
         assertThat(StatusReport.of(status, List.of()))
@@ -49,7 +49,7 @@ class StatusReportTest {
     }
 
     private static String reportOf(Progress progress) {
-        ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0);
+        ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null);
         return StatusReport.of(
                 new ClusterStatus(
                         "a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()),

@@ -179,7 +179,8 @@ class SharedStretchesTest {
         };
         try (SharedStretches shared = new SharedStretches(patient, watched, "job", means(), notes::add)) {
             int threads = shared.invite(nodes.stream()
-                    .map(name -> new ClusterStatus.NodeStatus(MemoryNetwork.peer(name), "", 1, 0, 0, 0, 0, 100, false))
+                    .map(name -> new ClusterStatus.NodeStatus(
+                            MemoryNetwork.peer(name), "", 1, 0, 0, 0, 0, 100, false, false))
                     .toList());
             List<IdRange> stretches = new IdRange(0, graph.states()).split(graph.states() / 40);
 

@@ -111,7 +111,9 @@ final class SimulatedEngine implements Engine {
     }
 
     @Override
-    public void useNodes(List<Peer> store, List<Peer> spared) {}
+    public void useNodes(List<Peer> store, List<Peer> spared) {
+        life.node().storeNodes = store;
+    }
 
     @Override
     public long usedMemoryBytes() {

@@ -25,6 +25,10 @@ final class SimulatedNode {
 
     final Peer peer;
     final Set<String> storedRuns = new HashSet<>();
+
+    /** The nodes that hold the store, as it was last told. */
+    List<Peer> storeNodes = List.of();
+
     boolean diskFull;
     long extraMemoryBytes;
     boolean diskHangs;
@@ -102,6 +106,11 @@ final class SimulatedNode {
     /** Says that it is being stopped, and goes on. */
     void announceStop() {
         life.worker.sayFarewell(false, life::send);
+    }
+
+    /** Tells whether it is empty. */
+    boolean drain() {
+        return life.worker.drain();
     }
 
     /** Ends the process as the failure of one of its threads does. */

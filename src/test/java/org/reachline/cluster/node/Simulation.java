@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
@@ -132,6 +135,19 @@ final class Simulation {
     SimulatedClient submit(String owner, CheckOptions options, List<SimulatedTask> tasks) {
         clients.add(new SimulatedClient(this, "job-" + clients.size(), owner, options, tasks));
         return clients.getLast();
+    }
+
+    /** Asks the leader. */
+    <T> T ask(Function<ClientRequestHandler, CompletableFuture<T>> request) {
+        CompletableFuture<T> reply = request.apply(node(catalog.leader())
+                .life()
+                .roles
+                .term()
+                .orElseThrow()
+                .leader()
+                .desk());
+        assertThat(time.runUntil(reply::isDone, 5_000)).isTrue();
+        return reply.join();
     }
 
     byte[] padding() {

@@ -189,9 +189,10 @@ final class FakeJobs implements JobService {
                 List.of(NODE.name(), "lost"),
                 List.of("lost"),
                 List.of(),
-                List.of(new ClusterStatus.NodeStatus(NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true)),
+                List.of(new ClusterStatus.NodeStatus(
+                        NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true, false)),
                 List.of(new ClusterStatus.LostNode(new Peer("killed", "127.0.0.1", 7002, "rack"), 0)),
-                new ClusterStatus.Backlog(0, 0, results.size(), 0, 0),
+                new ClusterStatus.Backlog(0, 0, results.size(), 0, 0, 0, null),
                 Progress.NONE,
                 List.of()));
     }
@@ -212,6 +213,11 @@ final class FakeJobs implements JobService {
         return hasLeader
                 ? CompletableFuture.completedFuture(ownersByToken.containsKey(digest))
                 : CompletableFuture.failedFuture(new UnavailableException("no leader"));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> drain(String node) {
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override

@@ -75,6 +75,34 @@ final class StoreHandOverTest {
     }
 
     @Test
+    void nodesThatAllLeaveAtOnceHandEveryValueToThoseThatStay() throws InterruptedException {
+        startWithValues(6);
+        List<Peer> first = List.copyOf(peers);
+        first.forEach(peer -> stores.get(peer).beginToLeave());
+        start(2);
+        peers.removeAll(first);
+        await(
+                Duration.ZERO,
+                _ -> first.stream().allMatch(peer -> stores.get(peer).isHandedOver()));
+        first.forEach(peer -> network.leave(peer.name()));
+
+        assertThat(indexes()).allSatisfy(index -> assertThat(holders(index)).isNotEmpty());
+    }
+
+    @Test
+    void aNodeThatLeavesAloneCopiesNothingAndTheLastOnesDoNotWait() throws InterruptedException {
+        startWithValues(4);
+        ReplicatedStore first = stores.get(peers.getFirst());
+        first.beginToLeave();
+        await(Duration.ZERO, _ -> first.isHandedOver());
+        assertThat(indexes()).allSatisfy(index -> assertThat(holders(index)).hasSize(2));
+
+        stores.values().forEach(ReplicatedStore::beginToLeave);
+        peers.clear();
+        await(Duration.ZERO, _ -> stores.values().stream().allMatch(ReplicatedStore::isHandedOver));
+    }
+
+    @Test
     void valuesGetTheirSecondCopyAgainAfterEachLoss() throws InterruptedException {
         startWithValues(6);
 

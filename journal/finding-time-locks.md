@@ -18,6 +18,10 @@ Windows gained nothing: what remained were pairs such as `rise when p` and `drop
 proof also dropped what puts tokens that the loop never takes. It succeeds on all 590 valid models of six full nights of 100 revisions. It takes 2 to 45 ms for a night's model, and up to 360 ms for 40
 configurations of a transfer line, in a new JVM. In the FESTO plants, the loops that remain run through a controller, its sensors and its plant at once. Cases within cases might settle them, and were not tried.
 
+Two later plants, which a model wrote as a test, gave a library timer the input `a and b`. No single place tells that from its negation, so `start` and `cancel` stayed a loop, and with them every
+`leads to` and `live` of the model stayed unproved. When the other rules gain nothing more, the proof now splits by all constant places of one guard at once. The cases are the leaves of a decision tree,
+so every marking fits one, and a loop stays in the case of its constant places. The guards are monotone in their tests, so a transition that fails with all other tests true cannot fire there.
+
 ## The search
 
 Where the proof fails, the interpreter goes through a small part in full. In a large one it looks near the start and then walks at random, since no step leaves a lock.

@@ -7,10 +7,13 @@ import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -31,12 +34,15 @@ import org.reachline.platform.concurrent.Interruption;
  *
  * <p>In a time lock some transition is always due, so steps that start with a due transition can go round a loop in no
  * time. The proof starts with all transitions that could be in such a loop, and drops them until none is left. It
- * goes through cases: a place that the loop does not change has one number of tokens, and the one token of a state
+ * goes through cases: the places that the loop does not change have one number of tokens each, and the one token of a state
  * machine stays within one strongly connected part of it. A transition that is in no loop in any case is dropped.
  */
 public final class TimeLockProof {
     /** Counted in transitions looked at. */
     private static final long MOST_WORK = 5_000_000;
+
+    /** A guard with more cases is split by only some of its places. */
+    private static final int MOST_CASES = 64;
 
     private final Configuration net;
     private final List<Transition> transitions;
@@ -98,11 +104,15 @@ public final class TimeLockProof {
             before = loop.cardinality();
             splitByConstantPlaces();
             splitByMachines(machines);
+            if (before == loop.cardinality()) {
+                splitByGuards();
+            }
         }
         return loop;
     }
 
-    private void splitByConstantPlaces() {
+    /** Returns the tested places that the loop does not change, each with one number of tokens for each way that its tests can come out. */
+    private SetMultimap<Integer, Integer> constantPlaces() {
         SetMultimap<Integer, Integer> thresholds = LinkedHashMultimap.create();
         members()
                 .flatMap(Transition::tests)
@@ -112,11 +122,62 @@ public final class TimeLockProof {
                 .filter(member -> !keepsTokens(member))
                 .flatMapToInt(Transition::touchedPlaces)
                 .forEach(thresholds::removeAll);
-        Multimaps.asMap(thresholds)
+        return thresholds;
+    }
+
+    private void splitByConstantPlaces() {
+        Multimaps.asMap(constantPlaces())
                 .forEach((place, numbers) -> split(numbers.stream()
-                        .<Predicate<Transition>>map(tokens -> transition ->
-                                transition.passesIf(test -> test.place() != place || test.holdsWith(tokens)))
+                        .map(tokens -> mayPassWith(Map.of(place, tokens)))
                         .toList()));
+    }
+
+    /** Splits by all constant places of one guard at once. Only that tells {@code a and b} from its negation, as in a timer's start and reset. */
+    private void splitByGuards() {
+        SetMultimap<Integer, Integer> constant = constantPlaces();
+        for (int index = loop.nextSetBit(0); index >= 0 && work < MOST_WORK; index = loop.nextSetBit(index + 1)) {
+            split(casesOf(transitions.get(index), constant).stream()
+                    .map(TimeLockProof::mayPassWith)
+                    .toList());
+        }
+    }
+
+    /** Returns tokens for some constant places, so that every marking fits one case. A case that decides the guard is not split further. */
+    private List<Map<Integer, Integer>> casesOf(Transition member, SetMultimap<Integer, Integer> constant) {
+        List<Map<Integer, Integer>> cases = List.of(Map.of());
+        int[] places = member.tests()
+                .mapToInt(Transition.Test::place)
+                .filter(constant::containsKey)
+                .distinct()
+                .toArray();
+        for (int index = 0; index < places.length && cases.size() < MOST_CASES; index++) {
+            List<Map<Integer, Integer>> finer = new ArrayList<>();
+            for (Map<Integer, Integer> known : cases) {
+                if (passes(member, known, true) == passes(member, known, false)) {
+                    finer.add(known);
+                    continue;
+                }
+                for (int tokens : constant.get(places[index])) {
+                    finer.add(new HashMap<>(known));
+                    finer.getLast().put(places[index], tokens);
+                }
+            }
+            work += finer.size();
+            cases = finer;
+        }
+        return cases;
+    }
+
+    private static Predicate<Transition> mayPassWith(Map<Integer, Integer> tokens) {
+        return transition -> passes(transition, tokens, true);
+    }
+
+    /** Whether a guard holds with the tokens of some places, if all its tests of other places come out one way. */
+    private static boolean passes(Transition transition, Map<Integer, Integer> tokens, boolean others) {
+        return transition.passesIf(test -> {
+            Integer known = tokens.get(test.place());
+            return known == null ? others : test.holdsWith(known);
+        });
     }
 
     private void splitByMachines(List<List<Integer>> machines) {

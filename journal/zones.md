@@ -20,6 +20,12 @@ did not change. On two lines in tenths the cut cost 2% or less: 10.3 and 13.8 s 
 - **A stored zone is an array of its own,** and a set lists those. A set that gains a zone then shares the others with its earlier version.
 - **The time of a timed set is a row that runs like a clock.** It holds the negative for longest stays. For shortest stays it holds what is left, and the two cannot be mixed.
 
+## What users see of zones
+
+Counting during the search would add a quarter to each checkpoint, and an estimate from samples would swing, since a few markings hold most states. So the progress names zones as zones.
+The scheduler sizes groups by the same number, which therefore keeps its meaning and has `zones` beside it. `resumed_states` is the checkpoint's share of the zones, times the count.
+A `--max-states` below the default is a script's guard on size, and is held against the count. One above it was given to lift the limit, and must not end a check that the default allows.
+
 ## Adding a zone
 
 | Change | Gain |
@@ -138,6 +144,5 @@ Smaller faults:
 - The rate in the progress line overflowed, and was negative.
 - Some tests of diagrams had come to run zones, since their timers are long. They now name their method. Another model read that change, and finds them as strict: each keeps its input and assertion, and most have a twin on zones.
 
-The progress still shows zones as states. The scheduler reads the same number to size groups and to tell a chain, so it needs a second number beside it, and not another meaning.
 Two lines in tenths had seemed slower than in 0.6.0. Run alternately, twice each, they took 12.4 and 12.4 s against 11.8 and 11.3 s, and 11.8 and 12.1 s against 10.9 and 12.0 s. Neither uses zones.
 The web page was read, but not tried in a browser.

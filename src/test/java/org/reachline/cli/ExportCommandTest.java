@@ -193,7 +193,7 @@ class ExportCommandTest {
                 configuration Line { instance a : Robot  instance b : Robot }
                 """, "graph.aut");
 
-        assertThat(run.expect(3).err()).containsPattern("configuration Line has [0-9,]+ states, which is more than");
+        assertThat(run.expect(3).err()).containsPattern("configuration (Line )?has [0-9,]+ states, which is more than");
     }
 
     private CommandRun export(String text, String output, String... options) throws IOException {

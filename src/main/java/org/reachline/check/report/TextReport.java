@@ -57,7 +57,7 @@ public final class TextReport {
                         .formatted(
                                 pending.model(),
                                 pending.status().word(),
-                                Wording.count(pending.progress().states(), "state"),
+                                Wording.stored(pending.progress()),
                                 pending.error() == null ? "" : "; " + pending.error()));
             case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());

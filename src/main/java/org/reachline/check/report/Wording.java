@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
+import org.reachline.model.task.Progress;
 
 /** The wording of numbers and lists that all reports share. */
 public final class Wording {
@@ -33,6 +34,15 @@ public final class Wording {
     public static String count(Number value, String noun) {
         String digits = number(value);
         return digits + " " + noun + (digits.equals("1") ? "" : "s");
+    }
+
+    /** Returns what a search has stored so far. A zone stands for many states, which are counted only at the end. */
+    public static String stored(Progress progress) {
+        long states = progress.states() - progress.zones();
+        if (progress.zones() == 0) {
+            return count(states, "state");
+        }
+        return (states == 0 ? "" : count(states, "state") + " and ") + count(progress.zones(), "zone");
     }
 
     /** Returns, for example, "LEAD=2000, OVENS=3". */

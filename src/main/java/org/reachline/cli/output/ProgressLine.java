@@ -89,9 +89,9 @@ public final class ProgressLine implements AutoCloseable {
         long rate = sampleRate(now.states());
         String line = "%s, frontier %s, %s%s%s"
                 .formatted(
-                        Wording.count(now.states(), "state"),
+                        Wording.stored(now),
                         Wording.number(now.frontier()),
-                        rate == 0 ? "" : Wording.number(rate) + " states/s, ",
+                        rate == 0 ? "" : Wording.number(rate) + (now.zones() > 0 ? " a second, " : " states/s, "),
                         now.cpuMillis() > 0 ? Printable.lines(now.activity()) + ", " : "",
                         remark.get());
         err.print(terminal ? ERASE + WRAPPING_OFF + line + WRAPPING_ON : line + "\n");

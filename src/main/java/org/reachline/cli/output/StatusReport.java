@@ -41,7 +41,7 @@ public final class StatusReport {
                 .formatted(
                         backlog.runningTasks(),
                         backlog.queuedTasks(),
-                        Wording.count(status.progress().states(), "state"),
+                        Wording.stored(status.progress()),
                         Wording.number(status.progress().frontier())));
         if (backlog.coresWanted() > 0) {
             lines.add("Cores: the work could use " + Wording.number(backlog.coresWanted()));
@@ -125,10 +125,14 @@ public final class StatusReport {
         TextTable table = new TextTable("Job", "Model", "Owner", "Submitted", "Status", ">States");
         for (JobSummary job : jobs) {
 
-            BigInteger states = job.verdicts().stream()
+            String states = job.verdicts().stream()
                     .flatMap(verdict -> Stream.ofNullable(verdict.states()))
                     .reduce(BigInteger::add)
-                    .orElse(BigInteger.valueOf(job.progress().states()));
+                    .map(Wording::number)
+                    .orElse(
+                            job.progress().zones() > 0
+                                    ? Wording.stored(job.progress())
+                                    : Wording.number(job.progress().states()));
 
             table.add(
                     job.job(),
@@ -136,7 +140,7 @@ public final class StatusReport {
                     job.owner(),
                     DATE.format(SystemZone.toLocal(Instant.ofEpochMilli(job.submittedMillis()))),
                     job.status().word() + phase(job.progress()) + verdict(job) + otherEndings(job),
-                    job.status() == Status.DECIDED ? "-" : Wording.number(states));
+                    job.status() == Status.DECIDED ? "-" : states);
         }
         return table.lines();
     }

@@ -38,8 +38,11 @@ final class TicketTally {
     synchronized void end(Ticket ticket, @Nullable Result result) {
         long explored =
                 result instanceof Result.Complete complete ? complete.work().exploredStates() : 0;
+        Progress last = ticket.progress().get();
         ofEnded = ofEnded.plus(
-                Progress.ofStates(Math.max(explored, ticket.progress().get().states()), 0));
+                explored > last.states()
+                        ? Progress.ofStates(explored, 0)
+                        : Progress.ofStates(last.states(), 0).withZones(last.zones()));
         open.remove(ticket);
         ended++;
     }

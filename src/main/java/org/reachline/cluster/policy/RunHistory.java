@@ -62,7 +62,13 @@ public final class RunHistory {
             deadlineMillis *= stuck() ? 2 : 1;
             unchangedMillis = 0;
             known = new Progress(
-                    known.states(), 0, Phase.PREPARING, known.cpuMillis(), known.usefulCores(), known.memoryBytes());
+                            known.states(),
+                            0,
+                            Phase.PREPARING,
+                            known.cpuMillis(),
+                            known.usefulCores(),
+                            known.memoryBytes())
+                    .withZones(known.zones());
         }
         heldCores = cores;
         lostCores = cores > 0 ? 0 : lostCores;
@@ -112,14 +118,15 @@ public final class RunHistory {
         }
         boolean behind = starting || progress.states() == 0;
         known = new Progress(
-                behind ? Math.max(known.states(), progress.states()) : progress.states(),
-                progress.frontier(),
-                progress.phase(),
-                Math.max(known.cpuMillis(), progress.cpuMillis()),
-                usefulCores,
-                behind ? Math.max(known.memoryBytes(), progress.memoryBytes()) : progress.memoryBytes(),
-                progress.time(),
-                progress.judging());
+                        behind ? Math.max(known.states(), progress.states()) : progress.states(),
+                        progress.frontier(),
+                        progress.phase(),
+                        Math.max(known.cpuMillis(), progress.cpuMillis()),
+                        usefulCores,
+                        behind ? Math.max(known.memoryBytes(), progress.memoryBytes()) : progress.memoryBytes(),
+                        progress.time(),
+                        progress.judging())
+                .withZones(behind && known.states() > progress.states() ? known.zones() : progress.zones());
     }
 
     public Progress progress() {

@@ -133,14 +133,15 @@ final class AwaitedTask {
         Progress all = sum(runs());
         Progress shown = working.isEmpty() ? all : sum(working);
         return new Progress(
-                all.states(),
-                shown.frontier(),
-                shown.phase(),
-                all.cpuMillis(),
-                shown.usefulCores(),
-                shown.memoryBytes(),
-                shown.time(),
-                shown.judging());
+                        all.states(),
+                        shown.frontier(),
+                        shown.phase(),
+                        all.cpuMillis(),
+                        shown.usefulCores(),
+                        shown.memoryBytes(),
+                        shown.time(),
+                        shown.judging())
+                .withZones(all.zones());
     }
 
     private static Progress sum(Collection<Run> runs) {

@@ -461,6 +461,9 @@ final class SearchController {
         phase = Progress.Phase.COUNTING;
         poller.poll(WaveOrder.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
+                parts.ledger()
+                        .shares(session.space().task().model())
+                        .forEach(share -> options.checkCount(share.states()));
                 phase = Progress.Phase.JUDGING;
                 parts.handle()
                         .showCounted(

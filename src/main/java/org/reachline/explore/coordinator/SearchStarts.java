@@ -141,7 +141,9 @@ final class SearchStarts {
                         manifest.encoding(),
                         parts.spill().begin(parts.handle().members()),
                         session.space().under(manifest.encoding()).tuning().outrunsPaths());
-        parts.ledger().continueFrom(manifest);
+        parts.ledger()
+                .continueFrom(
+                        manifest, session.space().under(manifest.encoding()).countsZones());
         scouting.allow(!parts.spill().spilling(), hasStates);
         contest.begin();
     }

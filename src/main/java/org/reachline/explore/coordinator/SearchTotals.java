@@ -38,6 +38,7 @@ final class SearchTotals {
     private final List<PartName> parts = new ArrayList<>();
     private final Queue<CheckpointId> contained = EvictingQueue.create(CheckpointLog.KEPT);
     private boolean anyUnread;
+    private boolean countsZones;
     private Manifest base = Manifest.empty(new byte[0]);
     private WaveReport latest = WaveReport.NONE;
     private TimeAccount time = TimeAccount.NONE;
@@ -53,8 +54,9 @@ final class SearchTotals {
     private long networkBytes;
 
     /** Starts again from a checkpoint. What was sighted stays true. */
-    void continueFrom(Manifest manifest) {
+    void continueFrom(Manifest manifest, boolean ofZones) {
         base = manifest;
+        countsZones = ofZones;
         contained.clear();
         tallies.clear();
         markingLists.clear();
@@ -206,13 +208,14 @@ final class SearchTotals {
 
     private Progress progress(Progress.Phase phase, int usefulCores, long cpuNanos, long memoryBytes) {
         return new Progress(
-                mostStates,
-                latest.pendingMarkings(),
-                phase,
-                TimeUnit.NANOSECONDS.toMillis(cpuNanos),
-                usefulCores,
-                memoryBytes,
-                time.inMillis());
+                        mostStates,
+                        latest.pendingMarkings(),
+                        phase,
+                        TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+                        usefulCores,
+                        memoryBytes,
+                        time.inMillis())
+                .withZones(countsZones ? mostStates : 0);
     }
 
     /** Adds time that was spent on paths, and returns the progress. The workers have left, and hold nothing. */
@@ -297,17 +300,16 @@ final class SearchTotals {
                 true);
     }
 
-    /** Once it is counted, that is in states, also where the search has counted zones. */
+    /** Once it is counted, that is in states. A checkpoint's zones then stand for the same share of the states as of all zones. */
     Work work() {
         BigInteger counted =
                 tallies.stream().flatMap(List::stream).map(Tally::states).reduce(BigInteger.ZERO, BigInteger::add);
-        return new Work(
-                Math.max(latest.totalStates(), counted.min(MOST_REPORTED_STATES).longValue()),
-                0,
-                0,
-                0,
-                resumedStates(),
-                networkBytes);
+        long found = latest.totalStates();
+        long explored = Math.max(found, counted.min(MOST_REPORTED_STATES).longValue());
+        long resumed = countsZones && found > 0
+                ? Math.round(explored * Math.min(1, (double) resumedStates() / found))
+                : resumedStates();
+        return new Work(explored, 0, 0, 0, resumed, networkBytes);
     }
 
     /** Returns the work of a run that has taken the states of so many configurations from a kept graph. */

@@ -18,6 +18,11 @@ record ZoneSpace(ClockSetSpace sets) implements StateSpace {
     }
 
     @Override
+    public boolean countsZones() {
+        return true;
+    }
+
+    @Override
     public int usefulOwners(long pendingWork) {
         return sets.usefulOwners(pendingWork);
     }

@@ -86,6 +86,11 @@ public interface StateSpace {
         return this;
     }
 
+    /** Whether the numbers of states that its shards report during a search are those of zones. Ask it {@link #under} an encoding. */
+    default boolean countsZones() {
+        return false;
+    }
+
     /** Returns how to divide the markings, if the encoding settles that. */
     default Optional<Stretches> stretches(byte[] encoding) {
         return Optional.empty();

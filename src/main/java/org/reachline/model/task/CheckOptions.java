@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Locale;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * What a user may choose for one check.
@@ -111,6 +114,18 @@ public record CheckOptions(
     /** For a check by some method whose graph is to be read afterwards. */
     public CheckOptions keepingGraph(Method by) {
         return new CheckOptions(reuse, by, spread, maxStates, false, checkpointMillis, timeLimitMillis, true);
+    }
+
+    /** Refuses a configuration's finished count past a limit below the default. A higher one only guards the memory, and zones hold any number of states. */
+    public void checkCount(BigInteger states) {
+        if (maxStates < DEFAULT.maxStates && states.compareTo(BigInteger.valueOf(maxStates)) > 0) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.STATE_LIMIT,
+                    String.format(
+                            Locale.ROOT,
+                            "a configuration has %,d states, which is more than the limit that --max-states sets",
+                            states));
+        }
     }
 
     public CheckOptions withMaxStates(long most) {

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a run has come, and what it could use.
  *
+ * @param states counts each zone as one, so it measures the work done
+ * @param zones how many of the states are zones
  * @param frontier how many of the stored states are not yet expanded
  * @param cpuMillis the processor time of useful work so far, over all attempts and members
  * @param usefulCores how many cores it could use now; 1 while it composes or traces, or on a narrow graph
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Progress(
         long states,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long zones,
         long frontier,
         Phase phase,
         long cpuMillis,
@@ -69,7 +72,7 @@ public record Progress(
             long memoryBytes,
             OwnerTime time,
             @Nullable ClaimAtHand judging) {
-        this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, null);
+        this(states, 0, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, null);
     }
 
     /** What a run is doing. */
@@ -104,11 +107,16 @@ public record Progress(
     }
 
     public Progress withMemoryBytes(long bytes) {
-        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time, judging);
+        return new Progress(states, zones, frontier, phase, cpuMillis, usefulCores, bytes, time, judging, null);
     }
 
     public Progress withUsefulCores(int cores) {
-        return new Progress(states, frontier, phase, cpuMillis, cores, memoryBytes, time, judging);
+        return new Progress(states, zones, frontier, phase, cpuMillis, cores, memoryBytes, time, judging, null);
+    }
+
+    public Progress withZones(long count) {
+        return new Progress(
+                states, count, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, verdicts);
     }
 
     public Progress withoutStates() {
@@ -116,15 +124,16 @@ public record Progress(
     }
 
     public Progress plusCpuMillis(long millis) {
-        return new Progress(states, frontier, phase, cpuMillis + millis, usefulCores, memoryBytes, time, judging);
+        return new Progress(
+                states, zones, frontier, phase, cpuMillis + millis, usefulCores, memoryBytes, time, judging, null);
     }
 
     public Progress withJudging(@Nullable ClaimAtHand claim) {
-        return new Progress(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, claim);
+        return new Progress(states, zones, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, claim, null);
     }
 
     public Progress withVerdicts(@Nullable VerdictsSoFar known) {
-        return new Progress(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, known);
+        return new Progress(states, zones, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, judging, known);
     }
 
     /** Takes the names of the task's claims, in the task's order. */
@@ -147,12 +156,14 @@ public record Progress(
     public Progress plus(Progress other) {
         return new Progress(
                 LongMath.saturatedAdd(states, other.states),
+                zones + other.zones,
                 LongMath.saturatedAdd(frontier, other.frontier),
                 other.cpuMillis > cpuMillis ? other.phase : phase,
                 cpuMillis + other.cpuMillis,
                 Math.max(usefulCores, other.usefulCores),
                 memoryBytes + other.memoryBytes,
                 time.plus(other.time),
-                judging == null || (other.judging != null && other.cpuMillis > cpuMillis) ? other.judging : judging);
+                judging == null || (other.judging != null && other.cpuMillis > cpuMillis) ? other.judging : judging,
+                null);
     }
 }

@@ -113,11 +113,12 @@ function totals({ status, states, edges, work }) {
   return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
 }
 
-function progress({ states, frontier, judging, verdicts }) {
+function progress({ states, zones = 0, frontier, judging, verdicts }) {
   return element(
     "div",
     { className: "tiles" },
-    tile(number(states), "states so far"),
+    zones && states === zones ? "" : tile(number(BigInt(states) - BigInt(zones)), "states so far"),
+    zones ? tile(number(zones), "zones so far") : "",
     tile(number(frontier), "frontier"),
     judging ? tile(`${judging.number} of ${judging.total}`, `judging ${judging.property ?? "a property"}`) : "",
     verdicts ? tile(number(verdicts.passed), `verdicts hold, ${number(verdicts.open)} are open`) : "",

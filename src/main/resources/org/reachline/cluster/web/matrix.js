@@ -59,7 +59,9 @@ function row(job, names) {
     status(job),
     element("bdi", {}, job.owner),
     date(job.submitted_millis),
-    numberCell(isPending(job) ? job.progress.states : (job.status !== "decided" && states) || null),
+    numberCell(
+      isPending(job) ? (job.progress.zones ? null : job.progress.states) : (job.status !== "decided" && states) || null,
+    ),
     element("td", { className: "number" }, isPending(job) ? "" : duration(job.ended_millis - job.submitted_millis)),
     ...cells,
     element("td", { colSpan: 1 + names.size - cells.length }, isQuery(job) ? asked(job) : others(job, names, judge)),

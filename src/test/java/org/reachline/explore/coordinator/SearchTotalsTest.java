@@ -10,6 +10,7 @@ import org.reachline.explore.message.TimeAccount;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.model.task.OwnerTime;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.Work;
 import org.reachline.states.graph.Tally;
 import org.reachline.testing.Models;
 
@@ -50,7 +51,7 @@ final class SearchTotalsTest {
         ledger.record(counted(5));
         assertThat(ledger.counted()).isOne();
 
-        ledger.continueFrom(Manifest.empty(new byte[0]));
+        ledger.continueFrom(Manifest.empty(new byte[0]), false);
         assertThat(ledger.counted()).isZero();
         WaveReport again = counted(7);
         ledger.record(again);
@@ -59,6 +60,19 @@ final class SearchTotalsTest {
         assertThat(ledger.shares(Models.parse("module M { place p } configuration C { instance m : M }")))
                 .extracting(share -> share.states().longValueExact())
                 .containsExactly(7L);
+    }
+
+    @Test
+    void theZonesOfACheckpointAreReportedAsTheirShareOfTheStates() {
+        SearchTotals ledger = new SearchTotals();
+        ledger.continueFrom(
+                new Manifest(List.of(), List.of(), new byte[0], new byte[0], 10, 0, List.of(), 0, 0, 0, false), true);
+        Note counted = new Note.Counted(List.of(Tally.of(4_000_000, 0, new long[0], false)));
+        WaveReport zones = new WaveReport(0, 0, 0, 0, 0, new long[] {40}, 0, TimeAccount.NONE, 0, 0, List.of(counted));
+        ledger.record(zones);
+        ledger.recordWhole(zones);
+
+        assertThat(ledger.work()).isEqualTo(new Work(4_000_000, 0, 0, 0, 1_000_000, 0));
     }
 
     private static WaveReport counted(long states) {

@@ -2,40 +2,22 @@
 <project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
          xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
   <modelVersion>4.0.0</modelVersion>
-  <groupId>org.reachline</groupId>
+  <parent>
+    <groupId>org.reachline</groupId>
+    <artifactId>reachline-parent</artifactId>
+    <version>0.7.0</version>
+    <relativePath>parent</relativePath>
+  </parent>
   <artifactId>reachline</artifactId>
-  <version>0.6.0</version>
   <name>Reachline</name>
   <description>A distributed model checker for reconfigurable timed net condition/event systems</description>
 
   <properties>
-    <maven.compiler.release>25</maven.compiler.release>
-    <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <build.folder>${project.basedir}/target</build.folder>
     <byte-buddy.version>1.18.3</byte-buddy.version>
-    <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.flags>
     <!-- The JVMs that run tests. scripts/test takes as many as the machine allows. -->
     <forkCount>2</forkCount>
   </properties>
-
-  <dependencyManagement>
-    <dependencies>
-      <dependency>
-        <groupId>com.fasterxml.jackson</groupId>
-        <artifactId>jackson-bom</artifactId>
-        <version>2.23.0</version>
-        <type>pom</type>
-        <scope>import</scope>
-      </dependency>
-      <dependency>
-        <groupId>io.netty</groupId>
-        <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
-        <type>pom</type>
-        <scope>import</scope>
-      </dependency>
-    </dependencies>
-  </dependencyManagement>
 
   <dependencies>
     <dependency>
@@ -181,7 +163,6 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -212,7 +193,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -234,28 +214,14 @@
     <directory>${build.folder}</directory>
     <plugins>
       <plugin>
-        <artifactId>maven-resources-plugin</artifactId>
-        <version>3.3.1</version>
-      </plugin>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <version>3.14.1</version>
-      </plugin>
-      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <version>3.5.6</version>
         <configuration>
           <!-- The limits on inlining are the launcher's. Many of these JVMs run at once, so each has few threads to collect and compile. -->
           <argLine>-Xms96m -Xmx4g -XX:InlineSmallCode=500 -XX:FreqInlineSize=100 -XX:ParallelGCThreads=3 -XX:CICompilerCount=3 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
-          <environmentVariables>
-            <!-- Keeps the notes of the tests' catalog members apart from those of real ones. -->
-            <RUNTIME_DIRECTORY>/dev/shm/reachline-tests-${user.name}</RUNTIME_DIRECTORY>
-          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
-        <version>3.4.2</version>
         <configuration>
           <archive>
             <manifest>
@@ -263,18 +229,6 @@
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
           </archive>
-        </configuration>
-      </plugin>
-      <plugin>
-        <groupId>com.diffplug.spotless</groupId>
-        <artifactId>spotless-maven-plugin</artifactId>
-        <version>3.10.4</version>
-        <configuration>
-          <java>
-            <palantirJavaFormat>
-              <version>2.102.0</version>
-            </palantirJavaFormat>
-          </java>
         </configuration>
       </plugin>
     </plugins>
@@ -311,50 +265,6 @@
                   <includeArtifactIds>zstd-jni,netty-tcnative-boringssl-static</includeArtifactIds>
                   <includes>linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
                   <outputDirectory>${project.build.directory}/copy/lib/native</outputDirectory>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <profile>
-      <id>lint</id>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-compiler-plugin</artifactId>
-            <configuration>
-              <failOnWarning>true</failOnWarning>
-              <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial,-classfile,-path</arg>
-                <arg>-XDcompilePolicy=simple</arg>
-                <arg>--should-stop=ifError=FLOW</arg>
-                <arg>${errorprone.flags} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.reachline -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</arg>
-              </compilerArgs>
-              <annotationProcessorPaths>
-                <path>
-                  <groupId>com.google.errorprone</groupId>
-                  <artifactId>error_prone_core</artifactId>
-                  <version>2.50.0</version>
-                </path>
-                <path>
-                  <groupId>com.uber.nullaway</groupId>
-                  <artifactId>nullaway</artifactId>
-                  <version>0.14.4</version>
-                </path>
-              </annotationProcessorPaths>
-            </configuration>
-            <executions>
-              <execution>
-                <id>default-testCompile</id>
-                <configuration>
-                  <compilerArgs>
-                    <arg>-Xlint:all,-processing,-serial,-classfile,-path</arg>
-                    <arg>-XDcompilePolicy=simple</arg>
-                    <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.flags} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=org.reachline</arg>
-                  </compilerArgs>
                 </configuration>
               </execution>
             </executions>

@@ -11,12 +11,16 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ArchitectureTest {
     /** Each package may use only those before it. */
@@ -40,6 +44,23 @@ class ArchitectureTest {
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("org.reachline");
+
+    /** Maven builds that module only after all these tests, but the launcher cannot start without it. */
+    @Test
+    void theBenchModuleCompilesAgainstTheProduct(@TempDir Path classes) throws IOException {
+        List<String> options =
+                List.of("-proc:none", "-d", classes.toString(), "-cp", System.getProperty("java.class.path"));
+        StringWriter errors = new StringWriter();
+        try (Stream<Path> files = Files.walk(Path.of("bench/src/main/java"))) {
+            String[] arguments = Stream.concat(
+                            options.stream(), files.map(Path::toString).filter(name -> name.endsWith(".java")))
+                    .toArray(String[]::new);
+            PrintWriter out = new PrintWriter(errors);
+            assertThat(ToolProvider.findFirst("javac").orElseThrow().run(out, out, arguments))
+                    .as("%s", errors)
+                    .isZero();
+        }
+    }
 
     @Test
     void everyPackageHasItsPlaceInTheLayers() {

@@ -9,8 +9,10 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.exit.MisplacedSecrets;
@@ -53,9 +55,7 @@ public final class Main {
             CatalogCommand.class,
             TokenCommand.class,
             NodeCommand.class,
-            GenerateCommand.class,
-            BenchCommand.class,
-            CommandLine.HelpCommand.class);
+            GenerateCommand.class);
 
     private Main() {}
 
@@ -133,21 +133,28 @@ public final class Main {
     }
 
     /** Returns the script that started this process, in a copy that no rebuild changes. */
-    static Path launcher() {
+    public static Path launcher() {
         return Path.of(System.getProperty("reachline.home", "."), "reachline").toAbsolutePath();
     }
 
     /** Each command's options cost start-up time, so only the one that is named is set up, unless it lists the rest. */
     private static CommandLine parser(String... arguments) {
         List<Class<?>> named = COMMANDS.stream()
-                .filter(type -> arguments.length > 0 && type != CommandLine.HelpCommand.class)
+                .filter(_ -> arguments.length > 0)
                 .filter(type ->
                         requireNonNull(type.getAnnotation(Command.class)).name().equals(arguments[0]))
                 .toList();
         CommandLine parser = new CommandLine(new Main());
-        (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
+        (named.isEmpty() ? allCommands() : named).forEach(parser::addSubcommand);
         provideVersion(parser);
         return parser;
+    }
+
+    private static List<Class<?>> allCommands() {
+        List<Class<?>> all = new ArrayList<>(COMMANDS);
+        ServiceLoader.load(ModuleCommand.class).stream().forEach(added -> all.add(added.type()));
+        all.add(CommandLine.HelpCommand.class);
+        return all;
     }
 
     /** A command that inherited this would ask for the version at once, which takes a pass over the jar. */

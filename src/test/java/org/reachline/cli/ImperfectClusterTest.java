@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
@@ -29,7 +29,7 @@ import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.ReservedPorts;
-import org.reachline.tools.bench.NodeFault;
+import org.reachline.testing.Throttle;
 
 /** Node processes under the loads and faults of every day. */
 @Timeout(900)
@@ -89,11 +89,12 @@ class ImperfectClusterTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"SLOW", "STUTTER"})
-    void aSickNodeIsNamedLeavesItsGroupAndComesBack(NodeFault fault) throws Exception {
+    @CsvSource({"20, 80, true", "100, 1900, false"})
+    void aSickNodeIsNamedLeavesItsGroupAndComesBack(int runningMillis, int stoppedMillis, boolean keepsItsProgress)
+            throws Exception {
         String job = startSearchOnSeveralNodes();
         String sick = busyNodes().getLast();
-        try (var _ = fault.begin(process(sick))) {
+        try (var _ = new Throttle(process(sick), Duration.ofMillis(runningMillis), Duration.ofMillis(stoppedMillis))) {
             while (!slowNodes().contains(sick) || busyNodes().contains(sick)) {
                 Thread.sleep(200);
             }
@@ -108,7 +109,7 @@ class ImperfectClusterTest {
             Thread.sleep(200);
         }
         assertLostNothing(job);
-        if (fault == NodeFault.SLOW) {
+        if (keepsItsProgress) {
             assertNeverWentBack(job);
         }
     }

@@ -115,7 +115,7 @@ class MisplacedCredentialsTest {
     }
 
     @Test
-    void norIsOneInPlaceOfTheFormulasOrOfAModelToTime() throws IOException {
+    void norIsOneInPlaceOfTheFormulasOrOfAModelToTime() throws Exception {
         Path net = Files.writeString(folder.resolve("n.pnml"), "<pnml/>");
         Path junit = folder.resolve("junit.xml");
         for (String given : List.of(secret, key, "./" + secret)) {
@@ -126,7 +126,7 @@ class MisplacedCredentialsTest {
                 refusal(CommandRun.of(
                         command, "--json", "--cluster", folder.resolve("cluster.json"), net, "--formulas", given));
             }
-            refusal(CommandRun.of("bench", "model", given, "--threads=1", "--memory=300m", "--no-peer"));
+            refusal(CommandRun.reachline(folder, "bench", "model", given, "--threads=1", "--memory=300m", "--no-peer"));
         }
     }
 
@@ -207,7 +207,7 @@ class MisplacedCredentialsTest {
     }
 
     @Test
-    void aFileThatHoldsOnlyASecretIsNotQuoted() throws IOException {
+    void aFileThatHoldsOnlyASecretIsNotQuoted() throws Exception {
         String data = "--data=" + folder.resolve("data");
         Path model = Files.writeString(folder.resolve("m.tnces"), "configuration C { }");
         Path importing = Files.writeString(folder.resolve("i.tnces"), "import \"held\"");
@@ -221,8 +221,16 @@ class MisplacedCredentialsTest {
                     CommandRun.of("query", data, held, "true"),
                     CommandRun.of("replay", model, held),
                     CommandRun.of("status", "--cluster", held),
-                    CommandRun.of(
-                            "bench", "model", model, "--answers", held, "--threads=1", "--memory=300m", "--no-peer"))) {
+                    CommandRun.reachline(
+                            folder,
+                            "bench",
+                            "model",
+                            model,
+                            "--answers",
+                            held,
+                            "--threads=1",
+                            "--memory=300m",
+                            "--no-peer"))) {
                 assertThat(run.out() + run.err()).doesNotContain(content.substring(1, 11));
             }
         }

@@ -3,12 +3,15 @@ package org.reachline.tools.translate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
-import org.reachline.testing.Models;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
 
 /** Holds the rules of the translations. Only {@code bench model} runs the peers on them, and compares the results. */
 final class TranslationTest {
@@ -38,22 +41,22 @@ final class TranslationTest {
 
     @Test
     void spinGetsAWindowAsAGuardAndWaitsOnlyUntilItsEnd() {
-        assertThat(PromelaWriter.write(Models.parse(PLANT)))
+        assertThat(PromelaWriter.write(parse(PLANT)))
                 .contains(":: d_step { p0>=1&&c0>=2&&c0<=4;p0=p0-1;assert(p1+1<256);p1=p1+1;c0=0 }")
                 .contains("!(p0>=1&&c0>=2&&c0<=4&&(c0==4 -> 1 : 0) -> 1 : (p1>=1&&p2<3 -> 1 : 0))")
                 .contains("c0=c0+(p0>0&&c0<5)");
-        assertThat(PromelaWriter.write(Models.parse(PLANT + "timing earliest"))).doesNotContain("c0==4");
+        assertThat(PromelaWriter.write(parse(PLANT + "timing earliest"))).doesNotContain("c0==4");
     }
 
     @Test
     void aForcedTransitionIsJudgedBeforeAnyTokenMoves() {
-        assertThat(PromelaWriter.write(Models.parse(PLANT.replace("on put", "when parts < 2 on put"))))
+        assertThat(PromelaWriter.write(parse(PLANT.replace("on put", "when parts < 2 on put"))))
                 .containsSubsequence("p1>=1&&p2<3;f2=(p2<2 -> 1 : 0);if :: f2 ->", "p2=p2+1;f2=0", "p1=p1-1");
     }
 
     @Test
     void tcheckerGetsADeadlineAsAnInvariantAndAConditionAsUrgency() {
-        Model model = Models.parse(PLANT);
+        Model model = parse(PLANT);
         Formula small =
                 model.configurations().getFirst().invariants().getFirst().formula();
 
@@ -94,18 +97,22 @@ final class TranslationTest {
 
     @Test
     void greatSpnGetsWeightsBeforePlacesWhichItCountsFromOne() {
-        Model net = Models.parse(
-                "module M { place a = 5, b transition t : 2 * a -> 3 * b } configuration C { instance m : M }");
+        Model net =
+                parse("module M { place a = 5, b transition t : 2 * a -> 3 * b } configuration C { instance m : M }");
 
         assertThat(GreatSpnWriter.write(net.configurations().getFirst()))
                 .contains("f 0 2 0 1 0 0 0\np3 5 ")
                 .endsWith("\n   2 1 0 0\n   1\n   3 2 0 0\n   0\n");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> GreatSpnWriter.write(
-                        Models.parse(PLANT).configurations().getFirst()));
+                .isThrownBy(
+                        () -> GreatSpnWriter.write(parse(PLANT).configurations().getFirst()));
     }
 
     private static String automata(String plant) {
-        return TimedAutomataWriter.write(Models.parse(plant), Formula.always());
+        return TimedAutomataWriter.write(parse(plant), Formula.always());
+    }
+
+    private static Model parse(String text) {
+        return ModelReader.read(new Sources("main.tnces", Map.of("main.tnces", text.getBytes(StandardCharsets.UTF_8))));
     }
 }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.testing.Models;
 import org.reachline.tools.bench.NightBench.Start;
 import org.reachline.tools.generate.Generator;
 import org.reachline.tools.generate.family.LineClass;
@@ -55,7 +54,7 @@ final class BenchTest {
 
     @Test
     void aNightWithoutAManifestMayHaveInvalidRevisions() throws IOException {
-        writeNight(Models.PUSHER, Models.PUSHER, "module {");
+        writeNight(pusher(), pusher(), "module {");
 
         assertThat(night(Start.COLD, List.of())).endsWith("0 right, 0 wrong, 2 unchecked, 0 missing");
         assertThat(night(Start.WARM, List.of())).endsWith("2 right, 0 wrong, 1 unchecked, 0 missing");
@@ -64,7 +63,7 @@ final class BenchTest {
 
     @Test
     void aRevisionIsWrongIfOnlyOneOfItsAnswersCallsItInvalid() throws IOException {
-        writeNight(Models.PUSHER, Models.PUSHER, "module {");
+        writeNight(pusher(), pusher(), "module {");
         Files.writeString(folder.resolve("answers.jsonl"), """
                 {"model": "r001/main.tnces", "status": "invalid"}
                 {"model": "r002/main.tnces", "states": 8, "edges": 9, "deadlock": true}
@@ -76,7 +75,7 @@ final class BenchTest {
     @ParameterizedTest
     @CsvSource({"true, 2 right", "false, 1 wrong"})
     void theVerdictsOnPropertiesAreComparedToo(boolean holds, String outcome) throws IOException {
-        String model = Models.PUSHER + "\nproperty wears_out : EF ctl.worn\n";
+        String model = pusher() + "\nproperty wears_out : EF ctl.worn\n";
         writeNight(model, model, model);
         Files.writeString(folder.resolve("answers.jsonl"), """
                 {"model": "r001/main.tnces", "states": 8, "deadlock": true, "properties": [{"name": "wears_out", "holds": %s}]}
@@ -88,14 +87,14 @@ final class BenchTest {
 
     @Test
     void anInvalidBaseIsAMissingAnswer() throws IOException {
-        writeNight("module {", Models.PUSHER, Models.PUSHER);
+        writeNight("module {", pusher(), pusher());
 
         assertThat(night(Start.WARM, List.of())).endsWith("2 unchecked, 1 missing");
     }
 
     @Test
     void aFileThatTheNightLacksIsRefused() throws IOException {
-        writeNight(Models.PUSHER, Models.PUSHER, Models.PUSHER);
+        writeNight(pusher(), pusher(), pusher());
 
         assertThatThrownBy(() -> night(Start.COLD, List.of(LineClass.SLOW)))
                 .hasMessageEndingWith("only-slow.tnces does not exist");
@@ -104,7 +103,7 @@ final class BenchTest {
     @ParameterizedTest
     @CsvSource({"8, 9, true, false", "7, 9, true, true", "8, 10, true, true", "8, 9, false, true"})
     void anAnswerIsWrongIfAnyFigureDiffers(int states, int edges, boolean deadlock, boolean wrong) throws Exception {
-        Path model = Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
+        Path model = Files.writeString(folder.resolve("pusher.tnces"), pusher());
         Path answers = Files.writeString(
                 folder.resolve("answers.jsonl"),
                 "{\"model\": \"pusher.tnces\", \"states\": %s, \"edges\": %s, \"deadlock\": %s}\n"
@@ -144,5 +143,9 @@ final class BenchTest {
 
     private String lastLine() {
         return output.toString().lines().toList().getLast();
+    }
+
+    private static String pusher() throws IOException {
+        return Files.readString(Path.of("../examples/pusher.tnces"));
     }
 }

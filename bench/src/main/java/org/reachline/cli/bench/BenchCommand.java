@@ -1,4 +1,4 @@
-package org.reachline.cli;
+package org.reachline.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.Main;
+import org.reachline.cli.ModuleCommand;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.platform.time.Durations;
 import org.reachline.tools.bench.AnswerAudit;
@@ -37,8 +39,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Time a night or one large model, and check the answers.",
-        footer = HelpNotes.BENCH)
-final class BenchCommand {
+        footer = BenchNotes.BENCH)
+public final class BenchCommand implements ModuleCommand {
     @Spec
     private CommandSpec spec;
 
@@ -128,7 +130,7 @@ final class BenchCommand {
     @Command(
             name = "night",
             description = "Time a night of revisions, such as 'generate night' writes.",
-            footer = HelpNotes.BENCH_NIGHT)
+            footer = BenchNotes.NIGHT)
     int night(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(
@@ -156,7 +158,7 @@ final class BenchCommand {
     @Command(
             name = "model",
             description = "Time one model from an empty store, beside other model checkers on the PATH.",
-            footer = HelpNotes.BENCH_MODEL)
+            footer = BenchNotes.MODEL)
     int model(
             @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or .pnml file.") Path model,
             @Option(
@@ -195,7 +197,7 @@ final class BenchCommand {
     @Command(
             name = "short-jobs",
             description = "Time small jobs, one a second, behind a night of many owners.",
-            footer = HelpNotes.BENCH_SHORT_JOBS)
+            footer = BenchNotes.SHORT_JOBS)
     int shortJobs(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(names = "--jobs", paramLabel = "N", defaultValue = "60", description = "How many. Default: 60.")
@@ -214,7 +216,7 @@ final class BenchCommand {
     @Command(
             name = "leader",
             description = "Measure a leader's scheduling thread, with nodes whose tasks only sleep.",
-            footer = HelpNotes.BENCH_LEADER)
+            footer = BenchNotes.LEADER)
     void leader(
             @Option(
                             names = "--nodes",

@@ -80,6 +80,8 @@ class SimulationTest {
         if (SEEDS >= 100) {
             LEAST_PERCENT.forEach((feature, percent) ->
                     assertThat(reached.count(feature)).as("%s", feature).isGreaterThanOrEqualTo(percent * SEEDS / 100));
+            // A fault seldom hits a batch on its way to a node that survives. RepairTest loses batches on purpose.
+            assertThat(reached.count(Coverage.Feature.RESENT_BATCHES)).isGreaterThanOrEqualTo(SEEDS / 240);
         }
     }
 

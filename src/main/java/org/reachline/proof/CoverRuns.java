@@ -96,8 +96,9 @@ final class CoverRuns {
             CoverSearch search = new CoverSearch(net, memory, mostWork);
             Optional<T> found = work.apply(search);
             LOG.debug(
-                    "{}: {} markings, {} moves, {} bytes",
+                    "{}: {} swaps, {} markings, {} moves, {} bytes",
                     found.isPresent() ? "found" : "nothing",
+                    search.swaps(),
                     search.markings(),
                     search.work(),
                     memory.heldBytes());

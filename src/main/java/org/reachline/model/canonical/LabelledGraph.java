@@ -1,5 +1,7 @@
 package org.reachline.model.canonical;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
@@ -61,6 +63,34 @@ public final class LabelledGraph {
         symmetric = search.hasFoundSymmetry();
         steps = search.steps();
         return ranks;
+    }
+
+    /**
+     * Returns automorphisms that are their own inverses, and that move some of the first vertices, whose colours no others have. Each has the image of every
+     * vertex. Some may be missed, but each that is returned has been checked.
+     */
+    public List<int[]> swapsOfFirst(int count) {
+        return new SwapSearch(Adjacency.of(vertexCount, edgeCount, ends, labels), Arrays.copyOf(colours, vertexCount))
+                .swapsOfFirst(count, this::isSwap);
+    }
+
+    private boolean isSwap(int[] images) {
+        if (IntStream.range(0, vertexCount)
+                .anyMatch(vertex -> images[images[vertex]] != vertex || colours[images[vertex]] != colours[vertex])) {
+            return false;
+        }
+        record Edge(int from, int to, long label) {}
+        Multiset<Edge> moved = HashMultiset.create();
+        Multiset<Edge> renamed = HashMultiset.create();
+        for (int edge = 0; edge < edgeCount; edge++) {
+            int from = ends[2 * edge];
+            int to = ends[2 * edge + 1];
+            if (images[from] != from || images[to] != to) {
+                moved.add(new Edge(from, to, labels[edge]));
+                renamed.add(new Edge(images[from], images[to], labels[edge]));
+            }
+        }
+        return moved.equals(renamed);
     }
 
     /** Returns a digest of the graph as its {@link #canonicalRanks} renumber it. */

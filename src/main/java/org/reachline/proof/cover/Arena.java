@@ -1,7 +1,9 @@
 package org.reachline.proof.cover;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -28,6 +30,18 @@ final class Arena {
 
     private final int[] sources;
 
+    /** For each of the sources, the renaming of its edge. It is empty without swaps. */
+    private final int[] renamings;
+
+    /** Takes a marking together with the index of one member of an {@link Orbit}. */
+    interface MemberAction {
+        void accept(int member, int marking);
+    }
+
+    interface MemberTest {
+        boolean test(int member, int marking);
+    }
+
     Arena(CoverGraph graph, CoverSearch search) {
         this.graph = graph;
         this.search = search;
@@ -40,6 +54,7 @@ final class Arena {
         }
         firstSource = search.memory().newInts(graph.size() + 2L);
         sources = search.memory().newInts(graph.firstEdge(graph.size()));
+        renamings = search.memory().newInts(graph.symmetry.isTrivial() ? 0 : sources.length);
         for (int edge = 0; edge < sources.length; edge++) {
             if (isTaken(edge)) {
                 firstSource[graph.knownTarget(edge) + 2]++;
@@ -51,7 +66,11 @@ final class Arena {
         for (int marking = 0; marking < graph.size(); marking++) {
             for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
                 if (isTaken(edge)) {
-                    sources[firstSource[graph.knownTarget(edge) + 1]++] = marking;
+                    int index = firstSource[graph.knownTarget(edge) + 1]++;
+                    sources[index] = marking;
+                    if (renamings.length > 0) {
+                        renamings[index] = graph.renaming(edge);
+                    }
                 }
             }
         }
@@ -96,6 +115,13 @@ final class Arena {
         }
     }
 
+    /** Gives each source with what a member of an orbit is there. */
+    void forEachSource(Orbit<?> orbit, int member, int marking, MemberAction action) {
+        for (int index = firstSource[marking]; index < firstSource[marking + 1]; index++) {
+            action.accept(renamings.length == 0 ? member : orbit.before(renamings[index], member), sources[index]);
+        }
+    }
+
     boolean anyEdge(int marking, IntPredicate test) {
         for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
             if (test.test(edge)) {
@@ -132,36 +158,52 @@ final class Arena {
         return others;
     }
 
-    /** Returns some markings, and those from which some taken edges lead to them through others. */
+    /** Returns some markings, and those from which some taken edges lead to them through others. No renaming changes what these mean. */
     BitSet reaching(BitSet goals, BitSet through, IntPredicate edges) {
-        BitSet found = (BitSet) goals.clone();
+        return reaching(new Orbit<>(graph.symmetry, 0, (_, same) -> same), List.of(goals), List.of(through), edges)
+                .getFirst();
+    }
+
+    /** Does the same with one set of each kind for each member of an orbit. */
+    List<BitSet> reaching(Orbit<?> orbit, List<BitSet> goals, List<BitSet> through, IntPredicate edges) {
+        List<BitSet> found = goals.stream().map(some -> (BitSet) some.clone()).toList();
         spread(
+                orbit,
                 found,
                 goals,
-                source -> through.get(source)
+                (member, source) -> through.get(member).get(source)
                         && anyEdge(
                                 source,
-                                edge -> isTaken(edge) && found.get(graph.knownTarget(edge)) && edges.test(edge)));
+                                edge -> isTaken(edge)
+                                        && found.get(orbit.after(graph.renaming(edge), member))
+                                                .get(graph.knownTarget(edge))
+                                        && edges.test(edge)));
         return found;
     }
 
-    /** Adds to a set each marking that passes a test once a successor is in it, beginning at some that are in it already. */
-    void spread(BitSet set, BitSet added, IntPredicate joins) {
-        int[] pending = search.memory().newInts(graph.size());
-        int count = 0;
-        for (int marking = added.nextSetBit(0); marking >= 0; marking = added.nextSetBit(marking + 1)) {
-            pending[count++] = marking;
-        }
-        for (int next = 0; next < count; next++) {
-            for (int index = firstSource[pending[next]]; index < firstSource[pending[next] + 1]; index++) {
-                int source = sources[index];
-                if (!set.get(source) && joins.test(source)) {
-                    set.set(source);
-                    pending[count++] = source;
+    /**
+     * Adds to a set each marking that passes a test once a successor is in it, beginning at some that are in it already. There is a set for
+     * each member of an orbit.
+     */
+    void spread(Orbit<?> orbit, List<BitSet> sets, List<BitSet> added, MemberTest joins) {
+        IntArrayList pending = new IntArrayList();
+        MemberAction tryToJoin = (member, source) -> {
+            if (!sets.get(member).get(source) && joins.test(member, source)) {
+                sets.get(member).set(source);
+                pending.push(source);
+                pending.push(member);
+            }
+        };
+        long visits = 0;
+        for (int member = 0; member < added.size(); member++) {
+            BitSet own = (BitSet) added.get(member).clone();
+            for (int marking = own.nextSetBit(0); marking >= 0; marking = own.nextSetBit(marking + 1)) {
+                forEachSource(orbit, member, marking, tryToJoin);
+                for (visits++; !pending.isEmpty(); visits++) {
+                    forEachSource(orbit, pending.popInt(), pending.popInt(), tryToJoin);
                 }
             }
         }
-        search.memory().free(pending);
-        search.spend(count);
+        search.spend(visits);
     }
 }

@@ -14,7 +14,7 @@ import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * The markings of a cover that a search has met, numbered from 0, each with the edges that it has for some clock values. An edge's
- * target is added only when it is asked for. One thread uses it at a time.
+ * target is added only when it is asked for, and is sorted by the {@link Symmetry}. One thread uses it at a time.
  */
 final class CoverGraph {
     /** The target of an edge that has not been followed. */
@@ -26,6 +26,7 @@ final class CoverGraph {
     private static final int FLAG_BITS = 2;
 
     final CoverNet net;
+    final Symmetry symmetry;
 
     private final MemoryAccount memory;
     private final MarkingFields fields;
@@ -53,8 +54,12 @@ final class CoverGraph {
 
     private int[] targets;
 
-    CoverGraph(CoverNet net, ClockPlaces clocks, MemoryAccount memory) {
+    /** By edge, the renaming that has sorted its target. It is empty without swaps. */
+    private int[] renamings;
+
+    CoverGraph(CoverNet net, ClockPlaces clocks, Symmetry symmetry, MemoryAccount memory) {
         this.net = net;
+        this.symmetry = symmetry;
         this.clocks = clocks;
         this.memory = memory;
         fields = new MarkingFields(net);
@@ -67,13 +72,14 @@ final class CoverGraph {
         facts = memory.newLongs(factCount);
         labels = memory.newInts(FIRST_CAPACITY);
         targets = memory.newInts(FIRST_CAPACITY);
+        renamings = memory.newInts(symmetry.isTrivial() ? 0 : FIRST_CAPACITY);
     }
 
     int size() {
         return size;
     }
 
-    /** Returns the declared marking of a mode. */
+    /** Returns the declared marking of a mode. No swap moves that of an entry. */
     int declared(int mode) {
         return intern(fields.pack(mode, net.modes().get(mode).tokens(), new BitSet()));
     }
@@ -154,6 +160,11 @@ final class CoverGraph {
         return targets[edge];
     }
 
+    /** Returns the number of the renaming that turns the marking behind a followed edge into its target. */
+    int renaming(int edge) {
+        return renamings.length == 0 ? Symmetry.IDENTITY : renamings[edge];
+    }
+
     /** Returns where an edge leads that is no exit. */
     int follow(int source, int edge) {
         if (targets[edge] == UNKNOWN) {
@@ -168,6 +179,9 @@ final class CoverGraph {
             }
             for (int word = 0; word < candidate.length; word++) {
                 candidate[word] = (packed[at + word] & move.keptBits()[word]) + move.addend()[word];
+            }
+            if (renamings.length > 0) {
+                renamings[edge] = symmetry.sort(candidate, fields);
             }
             int target = intern(candidate);
             targets[edge] = target;
@@ -252,6 +266,7 @@ final class CoverGraph {
         if (edge == labels.length) {
             labels = memory.resize(labels, 2L * edge);
             targets = memory.resize(targets, 2L * edge);
+            renamings = memory.resize(renamings, 2L * renamings.length);
         }
         labels[edge] = move.id() << FLAG_BITS | flags;
         targets[edge] = UNKNOWN;

@@ -22,6 +22,9 @@ public final class CoverSearch {
     private static final int LOOKS_PER_MOVE = 64;
     private static final int EXPANSIONS_PER_POLL = 256;
 
+    /** A search with a smaller budget is not worth a look for swaps. */
+    private static final long WORK_FOR_SYMMETRY = 1_000_000;
+
     private final CoverNet net;
     private final MemoryAccount memory;
     private final long mostWork;
@@ -79,8 +82,21 @@ public final class CoverSearch {
 
     /** @param horizon the observer's clock is exact up to this time at least, and up to twice the sum of the net's timers */
     CoverGraph newGraph(long horizon) {
-        graph = new CoverGraph(net, new ClockPlaces(net, horizon), memory);
+        return newGraph(horizon, List.of());
+    }
+
+    /** Returns a graph in which one marking stands for all that differ by an exchange of equal parts, if the search may become large. */
+    CoverGraph newSortedGraph(long horizon, CoverStructure.Fixed fixed) {
+        return newGraph(horizon, mostWork < WORK_FOR_SYMMETRY ? List.of() : CoverStructure.swapsOf(net, fixed));
+    }
+
+    private CoverGraph newGraph(long horizon, List<Renaming> swaps) {
+        graph = new CoverGraph(net, new ClockPlaces(net, horizon), new Symmetry(net, swaps), memory);
         return graph;
+    }
+
+    public int swaps() {
+        return graph == null ? 0 : graph.symmetry.swaps.size();
     }
 
     ZoneLists zonesOf(int tag) {

@@ -1,9 +1,18 @@
 package org.reachline.proof.cover;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.proof.cover.PathFormula.CanReach;
 
 /**
  * Finds markings of a cover from each of whose real states some real path reaches a goal. A cover has more paths than the model, so a path in
@@ -16,46 +25,70 @@ import java.util.function.IntPredicate;
  *       of markings in which one clock has a bound and does not restart.
  * </ul>
  *
- * <p>Use once, on one thread.
+ * <p>Edges rename their targets, so it plays for all renamings of the goal at once, and follows the clock through them. Use once, on one thread.
  */
 final class Game {
-    private static final int NO_CLOCK = -1;
-
     private final Arena arena;
     private final CoverGraph graph;
-    private final BitSet through;
-    private final int[] signals;
+    private final Orbit<CanReach> goals;
     private final boolean switching;
-    private final int winningExits;
 
-    private final BitSet won;
+    /** By goal. */
+    private final List<BitSet> through;
 
-    /** While a set is tried, its markings and the place whose clock forces the run out of it. */
-    private BitSet held = new BitSet();
+    private final int[][] signals;
+    private final List<BitSet> won;
 
-    private int clock = NO_CLOCK;
+    /** While sets are tried, each one's markings, and its goal and clock. */
+    private List<BitSet> held = List.of();
 
-    /** A goal is one of some markings, a step with one of some signals, or an exit with some mark. */
-    Game(Arena arena, BitSet through, BitSet goals, List<Integer> signals, boolean switching, int winningExits) {
+    private @Nullable Orbit<Hold> holds;
+
+    /** The goal that the tests of edges are about, and its index among the holds while there are any. */
+    private int goal;
+
+    private int hold;
+
+    /** A goal, and the place whose clock forces a run out of a set. */
+    private record Hold(int goal, int place) {}
+
+    /** @param surely gives the markings in which an operand surely holds */
+    Game(Arena arena, Orbit<CanReach> goals, Function<PathFormula, BitSet> surely, boolean switching) {
         this.arena = arena;
-        this.through = through;
-        this.signals = signals.stream().mapToInt(Integer::intValue).toArray();
+        this.goals = goals;
         this.switching = switching;
-        this.winningExits = winningExits;
         graph = arena.graph;
-        won = (BitSet) goals.clone();
+        through = goals.members.stream().map(CanReach::through).map(surely).toList();
+        signals = goals.members.stream()
+                .map(member -> Ints.toArray(member.signals()))
+                .toArray(int[][]::new);
+        won = goals.members.stream()
+                .map(member -> (BitSet) surely.apply(member.goal()).clone())
+                .toList();
     }
 
-    BitSet solve() {
-        won.or(arena.where(this::winsByOneMove));
-        arena.spread(won, won, this::winsByOneMove);
-        for (boolean gaining = true; gaining && won.cardinality() < arena.reached.cardinality(); ) {
+    private Orbit<Hold> holdsOf(Hold first) {
+        return new Orbit<>(
+                graph.symmetry,
+                first,
+                (renaming, own) -> new Hold(
+                        goals.indexOf(renaming.of(goals.members.get(own.goal))), renaming.places()[own.place]));
+    }
+
+    /** Returns the markings for each goal. */
+    List<BitSet> solve() {
+        IntStream.range(0, goals.size())
+                .forEach(member -> won.get(member).or(arena.where(marking -> winsByOneMove(member, marking))));
+        arena.spread(goals, won, won, this::winsByOneMove);
+        List<Orbit<Hold>> orbits = allHolds();
+        for (boolean gaining = true; gaining && !isAllWon(); ) {
             gaining = false;
-            for (int place : arena.stoppedBy.keySet()) {
-                BitSet forced = forcedOutBy(place);
-                if (!forced.isEmpty()) {
-                    won.or(forced);
-                    arena.spread(won, forced, this::winsByOneMove);
+            for (Orbit<Hold> some : orbits) {
+                List<BitSet> forced = forcedOutBy(some);
+                if (!forced.stream().allMatch(BitSet::isEmpty)) {
+                    IntStream.range(0, goals.size())
+                            .forEach(member -> won.get(member).or(forced.get(member)));
+                    arena.spread(goals, won, forced, this::winsByOneMove);
                     gaining = true;
                 }
             }
@@ -63,7 +96,25 @@ final class Game {
         return won;
     }
 
-    /** Whether each group of a marking's steps with a signal has a step that wins. It is asked once the game is solved. */
+    private boolean isAllWon() {
+        return won.stream().allMatch(own -> own.cardinality() == arena.reached.cardinality());
+    }
+
+    private List<Orbit<Hold>> allHolds() {
+        List<Orbit<Hold>> orbits = new ArrayList<>();
+        Set<Hold> seen = new HashSet<>();
+        for (int place : arena.stoppedBy.keySet()) {
+            for (int member = 0; member < goals.size(); member++) {
+                if (!seen.contains(new Hold(member, place))) {
+                    orbits.add(holdsOf(new Hold(member, place)));
+                    seen.addAll(orbits.getLast().members);
+                }
+            }
+        }
+        return orbits;
+    }
+
+    /** Whether each group of a marking's steps with a signal has a step that wins. It is asked once the game for a single goal is solved. */
     boolean winsAfter(int signal, int marking) {
         return eachGroupWins(
                 marking,
@@ -72,8 +123,9 @@ final class Game {
                 edge -> graph.move(edge).has(signal));
     }
 
-    private boolean winsByOneMove(int marking) {
-        return through.get(marking)
+    private boolean winsByOneMove(int member, int marking) {
+        goal = member;
+        return through.get(goal).get(marking)
                 && (hasWinningOption(marking, false)
                         || hasWinningSwitch(marking)
                         || (arena.limited.get(marking) && runsByItself(marking) && eachNaturalGroupWins(marking)));
@@ -84,30 +136,46 @@ final class Game {
                 && graph.net.modes().get(graph.mode(marking)).timeDiverges();
     }
 
-    /** Returns the largest set of further markings that a run stays in, without restarting a place's clock, until it wins. */
-    private BitSet forcedOutBy(int place) {
-        clock = place;
-        held = (BitSet) arena.stoppedBy.getOrDefault(place, new BitSet()).clone();
-        held.and(through);
-        held.andNot(won);
+    /** Returns for each goal the largest set of further markings that a run stays in, without restarting one clock, until it wins. */
+    private List<BitSet> forcedOutBy(Orbit<Hold> some) {
+        holds = some;
+        held = some.members.stream().map(this::candidatesOf).toList();
         IntArrayList dropped = new IntArrayList();
-        arena.search.spend(held.cardinality());
-        for (int marking = held.nextSetBit(0); marking >= 0; marking = held.nextSetBit(marking + 1)) {
-            dropUnlessHeld(marking, dropped);
+        Arena.MemberAction dropUnlessHeld = (member, marking) -> {
+            if (held.get(member).get(marking) && !isHeld(some.members.get(member).goal, member, marking)) {
+                held.get(member).clear(marking);
+                dropped.push(marking);
+                dropped.push(member);
+            }
+        };
+        for (int member = 0; member < some.size(); member++) {
+            BitSet own = held.get(member);
+            arena.search.spend(own.cardinality());
+            for (int marking = own.nextSetBit(0); marking >= 0; marking = own.nextSetBit(marking + 1)) {
+                dropUnlessHeld.accept(member, marking);
+            }
         }
         while (!dropped.isEmpty()) {
-            arena.forEachSource(dropped.popInt(), source -> dropUnlessHeld(source, dropped));
+            arena.forEachSource(some, dropped.popInt(), dropped.popInt(), dropUnlessHeld);
         }
-        clock = NO_CLOCK;
-        return held;
+        holds = null;
+        List<BitSet> forced = Stream.generate(BitSet::new).limit(goals.size()).toList();
+        IntStream.range(0, some.size())
+                .forEach(member -> forced.get(some.members.get(member).goal).or(held.get(member)));
+        return forced;
     }
 
-    private void dropUnlessHeld(int marking, IntArrayList dropped) {
-        if (held.get(marking)
-                && !(runsByItself(marking) && (eachNaturalGroupWins(marking) || hasWinningOption(marking, true)))) {
-            held.clear(marking);
-            dropped.add(marking);
-        }
+    private BitSet candidatesOf(Hold own) {
+        BitSet candidates = (BitSet) arena.stoppedBy.getOrDefault(own.place, new BitSet()).clone();
+        candidates.and(through.get(own.goal));
+        candidates.andNot(won.get(own.goal));
+        return candidates;
+    }
+
+    private boolean isHeld(int ownGoal, int ownHold, int marking) {
+        goal = ownGoal;
+        hold = ownHold;
+        return runsByItself(marking) && (eachNaturalGroupWins(marking) || hasWinningOption(marking, true));
     }
 
     private boolean eachNaturalGroupWins(int marking) {
@@ -136,6 +204,7 @@ final class Game {
     }
 
     private boolean hasWinningSwitch(int marking) {
+        int winningExits = goals.members.get(goal).winningExits();
         return switching
                 && arena.anyEdge(marking, edge -> {
                     CoverSwitch change = graph.move(edge).change();
@@ -144,7 +213,7 @@ final class Game {
                     }
                     return change.target() == CoverSwitch.EXIT
                             ? winningExits != CoverQuery.NONE && change.marks().get(winningExits)
-                            : arena.isTaken(edge) && won.get(graph.knownTarget(edge));
+                            : arena.isTaken(edge) && leadsToWon(edge);
                 });
     }
 
@@ -168,17 +237,22 @@ final class Game {
     }
 
     private boolean wins(int edge) {
-        int target = graph.knownTarget(edge);
         CoverMove move = graph.move(edge);
-        if (won.get(target)
-                || (clock != NO_CLOCK && held.get(target) && !move.restarts().get(clock))) {
+        if (leadsToWon(edge)
+                || (holds != null
+                        && held.get(holds.after(graph.renaming(edge), hold)).get(graph.knownTarget(edge))
+                        && !move.restarts().get(holds.members.get(hold).place))) {
             return true;
         }
-        for (int signal : signals) {
+        for (int signal : signals[goal]) {
             if (move.has(signal)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean leadsToWon(int edge) {
+        return won.get(goals.after(graph.renaming(edge), goal)).get(graph.knownTarget(edge));
     }
 }

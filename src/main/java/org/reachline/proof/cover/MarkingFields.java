@@ -43,13 +43,17 @@ final class MarkingFields {
         for (int place = 0; place < tokens.size(); place++) {
             add(packed, place, except.get(place) ? 0 : tokens.get(place));
         }
-        add(packed, wordOf.length - 1, mode);
+        addToMode(packed, mode);
         return packed;
     }
 
     /** The number may be negative, if the result is only added to markings that have those tokens. */
     void add(long[] packed, int place, long tokens) {
         packed[wordOf[place]] += tokens << shiftOf[place];
+    }
+
+    void addToMode(long[] packed, int number) {
+        add(packed, wordOf.length - 1, number);
     }
 
     long[] bitsOf(BitSet places) {

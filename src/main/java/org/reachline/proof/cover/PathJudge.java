@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.reachline.proof.cover.PathFormula.All;
 import org.reachline.proof.cover.PathFormula.CanReach;
 import org.reachline.proof.cover.PathFormula.CanReachAfter;
@@ -61,17 +62,16 @@ final class PathJudge {
             case Negation(PathFormula operand) -> arena.allBut(maybe(operand));
             case All(List<PathFormula> operands) ->
                 common(operands.stream().map(this::surely).toList());
-            case CanReach(PathFormula through, PathFormula goal, List<Integer> signals, int exits) ->
-                new Game(arena, surely(through), surely(goal), signals, switching, exits).solve();
+            case CanReach reach -> surelyReaching(reach);
             case CanReachAfter(int signal, List<Integer> goals) -> {
-                Game game = new Game(arena, arena.reached, new BitSet(), goals, switching, CoverQuery.NONE);
+                Game game = new Game(arena, orbitOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE)), this::surely, switching);
                 game.solve();
                 yield arena.where(marking -> game.winsAfter(signal, marking));
             }
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
             case MovesOrEnds ends ->
                 arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
-            case HasFairPath(FairSignals fairness) -> FairPaths.from(arena, fairness, switching);
+            case HasFairPath(FairSignals fairness) -> FairPaths.from(arena, withRenamings(fairness), switching);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
     }
@@ -82,17 +82,7 @@ final class PathJudge {
             case Negation(PathFormula operand) -> arena.allBut(surely(operand));
             case All(List<PathFormula> operands) ->
                 common(operands.stream().map(this::maybe).toList());
-            case CanReach(PathFormula through, PathFormula goal, List<Integer> signals, int _) -> {
-                BitSet passable = maybe(through);
-                BitSet goals = arena.where(marking -> passable.get(marking)
-                        && arena.anyEdge(
-                                marking,
-                                edge -> leaves(edge)
-                                        || (arena.isTaken(edge)
-                                                && signals.stream().anyMatch(graph.move(edge)::has))));
-                goals.or(maybe(goal));
-                yield arena.reaching(goals, passable, this::isOnPaths);
-            }
+            case CanReach reach -> maybeReaching(reach);
             case Unknown _,
                     MovesOrEnds _,
                     HasFairPath _,
@@ -103,6 +93,56 @@ final class PathJudge {
                     MustReach _,
                     WaitsEnd _ -> arena.reached;
         };
+    }
+
+    /** Its signals are sorted, as those of its renamings are. */
+    private Orbit<CanReach> orbitOf(CanReach reach) {
+        return new Orbit<>(
+                graph.symmetry,
+                graph.symmetry.isTrivial()
+                        ? reach
+                        : graph.symmetry.renaming(Symmetry.IDENTITY).of(reach),
+                Renaming::of);
+    }
+
+    private BitSet surelyReaching(CanReach reach) {
+        Orbit<CanReach> orbit = orbitOf(reach);
+        List<BitSet> won = new Game(arena, orbit, this::surely, switching).solve();
+        IntStream.range(0, orbit.size()).forEach(member -> known.put(orbit.members.get(member), won.get(member)));
+        return won.getFirst();
+    }
+
+    private BitSet maybeReaching(CanReach reach) {
+        Orbit<CanReach> orbit = orbitOf(reach);
+        List<BitSet> passable =
+                orbit.members.stream().map(member -> maybe(member.through())).toList();
+        List<BitSet> goals = IntStream.range(0, orbit.size())
+                .mapToObj(member -> maybeAtGoal(orbit.members.get(member), passable.get(member)))
+                .toList();
+        return arena.reaching(orbit, goals, passable, this::isOnPaths).getFirst();
+    }
+
+    private BitSet maybeAtGoal(CanReach reach, BitSet passable) {
+        BitSet goals = arena.where(marking -> passable.get(marking)
+                && arena.anyEdge(
+                        marking,
+                        edge -> leaves(edge)
+                                || (arena.isTaken(edge)
+                                        && reach.signals().stream().anyMatch(graph.move(edge)::has))));
+        goals.or(maybe(reach.goal()));
+        return goals;
+    }
+
+    /** More lines only make a fair path harder to show. */
+    private FairSignals withRenamings(FairSignals lines) {
+        return new FairSignals(withRenamings(lines.fair()), withRenamings(lines.rare()));
+    }
+
+    private List<Integer> withRenamings(List<Integer> signals) {
+        return signals.stream()
+                .flatMap(signal -> new Orbit<>(graph.symmetry, signal, Renaming::signal).members.stream())
+                .distinct()
+                .toList();
     }
 
     private BitSet common(List<BitSet> sets) {
@@ -121,7 +161,8 @@ final class PathJudge {
             return requireNonNull(move.change()).marks().get(ends.endingExits());
         }
         int target = graph.knownTarget(edge);
-        return move.natural() || (graph.holds(ends.planned(), target) && !arena.anyEdge(target, this::isPossible));
+        int planned = graph.symmetry.renaming(graph.renaming(edge)).fact(ends.planned());
+        return move.natural() || (graph.holds(planned, target) && !arena.anyEdge(target, this::isPossible));
     }
 
     private boolean isSwitch(int edge) {

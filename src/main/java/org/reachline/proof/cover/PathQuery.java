@@ -2,7 +2,10 @@ package org.reachline.proof.cover;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Asks in which modes some formulas about paths hold. They share one search. */
 public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQuery<PathQuery.Proofs> {
@@ -25,7 +28,9 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
 
     @Override
     public Proofs answer(CoverSearch search) {
-        CoverGraph graph = search.newGraph(0);
+        CoverGraph graph = formulas.stream().map(Asked::formula).allMatch(Renaming::suits)
+                ? search.newSortedGraph(0, CoverStructure.Fixed.NOTHING)
+                : search.newGraph(0);
         search.run(graph, _ -> mostZones);
         Arena arena = new Arena(graph, search);
         PathJudge withSwitches = new PathJudge(arena, true);
@@ -33,24 +38,44 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
         List<BitSet> everywhere = new ArrayList<>();
         List<BitSet> atEntry = new ArrayList<>();
         List<BitSet> suspect = new ArrayList<>();
+        int modeCount = graph.net.modes().size();
         for (Asked asked : formulas) {
             PathJudge judge = asked.switching() ? withSwitches : bySteps;
-            BitSet holding = judge.surely(asked.formula());
-            BitSet modes = new BitSet();
-            modes.set(0, graph.net.modes().size());
-            arena.allBut(holding).stream().forEach(marking -> modes.clear(graph.mode(marking)));
+            BitSet modes = modesOutside(judge::surely, asked.formula(), arena);
+            suspect.add(modes.isEmpty() ? new BitSet() : modesOutside(judge::maybe, asked.formula(), arena));
+            modes.flip(0, modeCount);
             everywhere.add(modes);
-            suspect.add(new BitSet());
-            if (modes.cardinality() < graph.net.modes().size()) {
-                arena.allBut(judge.maybe(asked.formula())).stream()
-                        .forEach(marking -> suspect.getLast().set(graph.mode(marking)));
-            }
             BitSet entries = new BitSet();
             graph.net.entries().stream()
-                    .filter(mode -> holding.get(graph.declared(mode)))
+                    .filter(mode -> judge.surely(asked.formula()).get(graph.declared(mode)))
                     .forEach(entries::set);
             atEntry.add(entries);
         }
         return new Proofs(everywhere, atEntry, suspect);
+    }
+
+    /** Returns the modes that have a marking outside a formula's set, or whose renaming has one outside that of the renamed formula. */
+    private static BitSet modesOutside(Function<PathFormula, BitSet> sets, PathFormula formula, Arena arena) {
+        record Where(int mode, PathFormula formula) {}
+        CoverGraph graph = arena.graph;
+        Function<PathFormula, BitSet> lacking = renamed -> {
+            BitSet modes = new BitSet();
+            arena.allBut(sets.apply(renamed)).stream().forEach(marking -> modes.set(graph.mode(marking)));
+            return modes;
+        };
+        Map<PathFormula, BitSet> known = new HashMap<>();
+        BitSet outside = new BitSet();
+        for (int mode = 0; mode < graph.net.modes().size(); mode++) {
+            Orbit<Where> orbit = new Orbit<>(
+                    graph.symmetry,
+                    new Where(mode, formula),
+                    (renaming, where) -> new Where(renaming.modes()[where.mode], renaming.of(where.formula)));
+            outside.set(
+                    mode,
+                    orbit.members.stream()
+                            .anyMatch(where -> known.computeIfAbsent(where.formula, lacking)
+                                    .get(where.mode)));
+        }
+        return outside;
     }
 }

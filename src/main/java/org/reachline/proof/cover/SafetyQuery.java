@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,14 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
         public Check in(int otherMode) {
             return new Check(otherMode, fact, sent, taken);
         }
+
+        private static Check renamed(Renaming renaming, Check check) {
+            return new Check(
+                    renaming.modes()[check.mode],
+                    renaming.fact(check.fact),
+                    renaming.signal(check.sent),
+                    renaming.signal(check.taken));
+        }
     }
 
     /** The indexes of the checks that are not proved, and breaches of the ports in question. The others are proved. */
@@ -31,7 +40,7 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
 
     @Override
     public Doubts answer(CoverSearch search) {
-        CoverGraph graph = search.newGraph(0);
+        CoverGraph graph = search.newSortedGraph(0, new CoverStructure.Fixed(false, ports));
         Checker checker = new Checker(this, graph);
         search.run(graph, checker);
         if (checker.hasSeenEnough()) {
@@ -50,16 +59,25 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
 
         private final SafetyQuery query;
         private final CoverGraph graph;
-        private final int[][] checksByMode;
+
+        /** A marking stands for its renamings too, so it must keep all renamings of each check. */
+        private final Renamed[][] checksByMode;
+
+        private record Renamed(int index, Check check) {}
 
         Checker(SafetyQuery query, CoverGraph graph) {
             this.query = query;
             this.graph = graph;
+            List<Renamed> all = new ArrayList<>();
+            for (int index = 0; index < query.checks.size(); index++) {
+                for (Check check : new Orbit<>(graph.symmetry, query.checks.get(index), Check::renamed).members) {
+                    all.add(new Renamed(index, check));
+                }
+            }
             checksByMode = IntStream.range(0, graph.net.modes().size())
-                    .mapToObj(mode -> IntStream.range(0, query.checks.size())
-                            .filter(index -> query.checks.get(index).mode() == mode)
-                            .toArray())
-                    .toArray(int[][]::new);
+                    .mapToObj(mode ->
+                            all.stream().filter(own -> own.check.mode == mode).toArray(Renamed[]::new))
+                    .toArray(Renamed[][]::new);
         }
 
         @Override
@@ -70,10 +88,9 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
             if (!move.signals().isEmpty()) {
-                for (int index : checksByMode[graph.mode(source)]) {
-                    Check check = query.checks.get(index);
-                    if (move.has(check.sent()) && !move.has(check.taken())) {
-                        broken.set(index);
+                for (Renamed own : checksByMode[graph.mode(source)]) {
+                    if (move.has(own.check.sent) && !move.has(own.check.taken)) {
+                        broken.set(own.index);
                     }
                 }
             }
@@ -81,10 +98,9 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
 
         @Override
         public void reached(int tag, int marking, int[] moments, int rows) {
-            for (int index : checksByMode[graph.mode(marking)]) {
-                int fact = query.checks.get(index).fact();
-                if (fact != NONE && !graph.holds(fact, marking)) {
-                    broken.set(index);
+            for (Renamed own : checksByMode[graph.mode(marking)]) {
+                if (own.check.fact != NONE && !graph.holds(own.check.fact, marking)) {
+                    broken.set(own.index);
                 }
             }
         }

@@ -103,8 +103,10 @@ final class ZoneStepper implements Consumer<int[]> {
         aimAt(next, after & ~RunObserver.RESTART);
         MarkingClocks deadlines = graph.deadlines(next);
         int[] places = deadlines.places;
+        int[] oldPlaces = graph.symmetry.oldPlacesOf(graph.renaming(edge));
         for (int index = 0; index < places.length; index++) {
-            sourceRows[index + 1] = move.restarts().get(places[index]) ? 0 : rowOf[places[index]];
+            int place = oldPlaces[places[index]];
+            sourceRows[index + 1] = move.restarts().get(place) ? 0 : rowOf[place];
         }
         if (targetRows > places.length + 1) {
             sourceRows[targetRows - 1] = after == targetTag && rows > sourcePlaces.length + 1 ? rows - 1 : 0;

@@ -1,0 +1,96 @@
+package org.reachline.proof.cover;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.proof.cover.PathFormula.All;
+import org.reachline.proof.cover.PathFormula.CanReach;
+import org.reachline.proof.cover.PathFormula.CanReachAfter;
+import org.reachline.proof.cover.PathFormula.Fact;
+import org.reachline.proof.cover.PathFormula.FairSignals;
+import org.reachline.proof.cover.PathFormula.FallsDue;
+import org.reachline.proof.cover.PathFormula.FollowsFrom;
+import org.reachline.proof.cover.PathFormula.HasEdge;
+import org.reachline.proof.cover.PathFormula.HasFairPath;
+import org.reachline.proof.cover.PathFormula.MovesOrEnds;
+import org.reachline.proof.cover.PathFormula.MustReach;
+import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.Unknown;
+import org.reachline.proof.cover.PathFormula.WaitsEnd;
+
+/** A renumbering that leaves a cover the same. Each array has the new index for each old one. Nobody changes them. */
+record Renaming(int[] places, int[] modes, int[] facts, int[] signals) {
+    static Renaming identityOf(CoverNet net) {
+        CoverMode first = net.modes().getFirst();
+        return new Renaming(
+                IntStream.range(0, net.placeCount()).toArray(),
+                IntStream.range(0, net.modes().size()).toArray(),
+                IntStream.range(0, first.facts().size()).toArray(),
+                IntStream.range(0, first.signals().size()).toArray());
+    }
+
+    Renaming andThen(Renaming next) {
+        return new Renaming(
+                images(places, next.places),
+                images(modes, next.modes),
+                images(facts, next.facts),
+                images(signals, next.signals));
+    }
+
+    private static int[] images(int[] indexes, int[] map) {
+        return IntStream.of(indexes).map(index -> map[index]).toArray();
+    }
+
+    /** Returns all its numbers, so that equal renamings have equal lists. */
+    List<Integer> numbers() {
+        return List.of(places, modes, facts, signals).stream()
+                .flatMapToInt(IntStream::of)
+                .boxed()
+                .toList();
+    }
+
+    int fact(int fact) {
+        return fact == CoverQuery.NONE ? fact : facts[fact];
+    }
+
+    int signal(int signal) {
+        return signal == CoverQuery.NONE ? signal : signals[signal];
+    }
+
+    /** Whether {@link PathJudge} can judge a formula among markings that stand for their renamings too. */
+    static boolean suits(PathFormula formula) {
+        return switch (formula) {
+            case Fact _, Unknown _, FallsDue _, HasEdge _, MovesOrEnds _, HasFairPath _ -> true;
+            case FollowsFrom(PathFormula sufficient) -> suits(sufficient);
+            case Negation(PathFormula operand) -> suits(operand);
+            case All(List<PathFormula> operands) -> operands.stream().allMatch(Renaming::suits);
+            case CanReach reach -> suits(reach.through()) && suits(reach.goal());
+            case CanReachAfter _, MustReach _, WaitsEnd _ -> false;
+        };
+    }
+
+    /** Returns what holds of a renamed state if a formula holds of the state. The formula {@link #suits}. */
+    PathFormula of(PathFormula formula) {
+        return switch (formula) {
+            case Fact(int surely, int maybe) -> new Fact(fact(surely), fact(maybe));
+            case Unknown _, FallsDue _, HasEdge _ -> formula;
+            case MovesOrEnds(int planned, int endingExits) -> new MovesOrEnds(fact(planned), endingExits);
+            case HasFairPath(FairSignals lines) ->
+                new HasFairPath(new FairSignals(signalsOf(lines.fair()), signalsOf(lines.rare())));
+            case FollowsFrom(PathFormula sufficient) -> new FollowsFrom(of(sufficient));
+            case Negation(PathFormula operand) -> new Negation(of(operand));
+            case All(List<PathFormula> operands) ->
+                new All(operands.stream().map(this::of).toList());
+            case CanReach reach -> of(reach);
+            case CanReachAfter _, MustReach _, WaitsEnd _ ->
+                throw new IllegalArgumentException("this formula is judged without symmetry");
+        };
+    }
+
+    CanReach of(CanReach reach) {
+        return new CanReach(of(reach.through()), of(reach.goal()), signalsOf(reach.signals()), reach.winningExits());
+    }
+
+    private List<Integer> signalsOf(List<Integer> some) {
+        return some.stream().map(this::signal).sorted().toList();
+    }
+}

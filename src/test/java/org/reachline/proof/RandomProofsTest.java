@@ -29,6 +29,12 @@ class RandomProofsTest {
         assertEachKindIsOftenDecided();
     }
 
+    @Test
+    void onLinesWithEqualOrNearlyEqualStationsAllThatIsProvedHolds() {
+        forEachSeed(40, seed -> ladder.compare(RandomParallelLines.text(seed), "seed " + seed));
+        assertEachKindIsOftenDecided();
+    }
+
     private void assertEachKindIsOftenDecided() {
         for (String kind : List.of("InvariantHolds", "NoDeadlock", "NoLostEvent", "NoTimeLock", "Holds", "LeadsTo")) {
             assertThat(ladder.proved.count(kind))

@@ -49,6 +49,11 @@ record CoverMove(
         return change != null && change.urgent();
     }
 
+    /** Whether it is an urgent switch that may be taken again and again in one instant. */
+    boolean mayLoop() {
+        return change != null && change.mayLoop();
+    }
+
     boolean has(int signal) {
         return signal >= 0 && signals.get(signal);
     }

@@ -187,8 +187,9 @@ final class CoverStructure {
                         BitSet kept,
                         BitSet keptClocks,
                         boolean urgent,
+                        boolean mayLoop,
                         BitSet marks)) {
-            int vertex = part(modes[source], "switch", urgent, marks);
+            int vertex = part(modes[source], "switch", urgent, mayLoop, marks);
             if (target != CoverSwitch.EXIT) {
                 link(vertex, modes[target], "target");
             }

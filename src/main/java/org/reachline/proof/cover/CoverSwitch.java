@@ -9,7 +9,7 @@ import org.reachline.model.Formula;
  * @param target a mode, or {@link #EXIT}
  * @param surelyOpen where every real state can take it
  * @param keptClocks those of the kept places whose clocks go on
- * @param urgent whether it is urgent, and either an exit or not ruled out to be on a loop that takes no time
+ * @param mayLoop whether it is urgent, and not ruled out to be on a loop that takes no time
  * @param marks the query's own sets of switches that it belongs to
  */
 public record CoverSwitch(
@@ -20,12 +20,13 @@ public record CoverSwitch(
         BitSet kept,
         BitSet keptClocks,
         boolean urgent,
+        boolean mayLoop,
         BitSet marks) {
     /** The target of a switch that keeps nothing, and that the search does not follow. */
     public static final int EXIT = -1;
 
     /** Returns the same switch, of which not every configuration in its source has one. */
     public CoverSwitch neverSure() {
-        return new CoverSwitch(source, target, mayBeOpen, Logic.FALSE, kept, keptClocks, urgent, marks);
+        return new CoverSwitch(source, target, mayBeOpen, Logic.FALSE, kept, keptClocks, urgent, mayLoop, marks);
     }
 }

@@ -25,7 +25,7 @@ final class FairPaths {
                 GraphBuilder.directed().allowsSelfLoops(true).build();
         arena.reached.stream()
                 .forEach(marking -> IntStream.range(graph.firstEdge(marking), graph.firstEdge(marking + 1))
-                        .filter(edge -> graph.move(edge).isUrgentSwitch() && arena.isTaken(edge))
+                        .filter(edge -> graph.move(edge).mayLoop() && arena.isTaken(edge))
                         .forEach(edge -> urgent.putEdge(marking, graph.knownTarget(edge))));
         if (Graphs.hasCycle(urgent)) {
             urgent.nodes().forEach(doubtful::set);

@@ -187,7 +187,7 @@ final class PathJudge {
     }
 
     private BitSet waitsEnd(WaitSides sides, FairSignals fairness) {
-        IntPredicate urgent = edge -> graph.move(edge).isUrgentSwitch();
+        IntPredicate urgent = edge -> graph.move(edge).mayLoop();
         BitSet endless = EndlessPaths.from(
                 arena,
                 arena.where(marking -> !graph.holds(sides.answers(), marking)),

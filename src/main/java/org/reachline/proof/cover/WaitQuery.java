@@ -101,7 +101,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            if (move.isUrgentSwitch() && tag == OPEN && after == OPEN) {
+            if (move.mayLoop() && tag == OPEN && after == OPEN) {
                 urgentSwitches.putEdge(source, target);
             }
         }

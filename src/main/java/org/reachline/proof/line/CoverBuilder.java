@@ -302,8 +302,8 @@ public final class CoverBuilder {
         int target = change.keepsAnything() || wanted == Switches.ALL
                 ? requireNonNull(modeOf.get(change.target()))
                 : CoverSwitch.EXIT;
-        boolean urgent = change.declared().urgent() && (target == CoverSwitch.EXIT || mayLoop.test(change));
-        boolean idle = target == CoverSwitch.EXIT || (target == source && !urgent && places.isUnchangedBy(change));
+        boolean loops = change.declared().urgent() && mayLoop.test(change);
+        boolean idle = target == CoverSwitch.EXIT || (target == source && !loops && places.isUnchangedBy(change));
         if (idle && wanted != Switches.WITH_EXITS) {
             return Optional.empty();
         }
@@ -318,7 +318,8 @@ public final class CoverBuilder {
                 places.bound(change.guard(), false),
                 places.keptBy(change, false),
                 places.keptBy(change, true),
-                urgent,
+                change.declared().urgent(),
+                loops,
                 ownMarks));
     }
 }

@@ -83,7 +83,7 @@ final class RandomParallelLines {
                 }
                 """.formatted(
                         dice.chance(0.5) ? "required " : "",
-                        window(" + d"),
+                        window(" + %d + d".formatted(dice.between(0, 6))),
                         window(""),
                         dice.chance(0.85) ? "done" : "busy",
                         dice.of(List.of(
@@ -161,7 +161,7 @@ final class RandomParallelLines {
         int earliest = dice.between(1, 3);
         return dice.chance(0.6)
                 ? "[%d%s, inf]".formatted(earliest, extra)
-                : "[%d, %d%s]".formatted(earliest, earliest + 1, extra);
+                : "[%d%s, %d%s]".formatted(earliest, extra, earliest + 1, extra);
     }
 
     private String each(IntFunction<String> part) {

@@ -29,8 +29,8 @@ final class CoverStructure {
     private final int[] ports;
 
     /** What no swap may move, beside the entries. */
-    record Fixed(boolean factsAndSignals, BitSet ports) {
-        static final Fixed NOTHING = new Fixed(false, new BitSet());
+    record Fixed(List<Integer> facts, List<Integer> signals, List<Integer> ports) {
+        static final Fixed NOTHING = new Fixed(List.of(), List.of(), List.of());
     }
 
     private CoverStructure(CoverNet net, Fixed fixed) {
@@ -38,11 +38,9 @@ final class CoverStructure {
         places = net.tokenLimits().stream()
                 .mapToInt(limit -> vertex("place", limit))
                 .toArray();
-        modes = vertices("mode", net.modes().size(), net.entries());
-        BitSet pinned = new BitSet();
-        pinned.set(0, first.facts().size() + first.signals().size(), fixed.factsAndSignals);
-        facts = vertices("fact", first.facts().size(), pinned);
-        signals = vertices("signal", first.signals().size(), pinned);
+        modes = vertices("mode", net.modes().size(), net.entries().stream().boxed().toList());
+        facts = vertices("fact", first.facts().size(), fixed.facts);
+        signals = vertices("signal", first.signals().size(), fixed.signals);
         ports = vertices("port", first.ports().size(), fixed.ports);
         IntStream.range(0, modes.length)
                 .forEach(mode -> addMode(modes[mode], net.modes().get(mode)));
@@ -67,9 +65,9 @@ final class CoverStructure {
                 .toArray();
     }
 
-    private int[] vertices(String kind, int count, BitSet fixed) {
+    private int[] vertices(String kind, int count, List<Integer> fixed) {
         return IntStream.range(0, count)
-                .map(index -> vertex(kind, fixed.get(index) ? index : -1))
+                .map(index -> vertex(kind, fixed.contains(index) ? index : -1))
                 .toArray();
     }
 

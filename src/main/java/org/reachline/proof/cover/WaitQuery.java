@@ -3,7 +3,6 @@ package org.reachline.proof.cover;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
-import java.util.BitSet;
 
 /**
  * Asks for a bound on the times of a {@code leads to}. The observer's clock runs from the oldest open wait's start for the longest time,
@@ -30,7 +29,7 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
 
     @Override
     public TimeBound answer(CoverSearch search) {
-        CoverGraph graph = search.newSortedGraph(horizon(), new CoverStructure.Fixed(true, new BitSet()));
+        CoverGraph graph = search.newSortedGraph(horizon(), sides.fixed());
         Watch watch = shortest ? new ShortestWatch(this, graph) : new LongestWatch(this, graph);
         search.run(graph, watch);
         return new TimeBound(watch.isProved(), watch.time);

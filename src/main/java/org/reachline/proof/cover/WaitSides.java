@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import java.util.List;
+
 /**
  * What begins, continues and ends the waits of a {@code leads to} in a cover.
  *
@@ -12,6 +14,12 @@ package org.reachline.proof.cover;
  * @param carries the mark of the switches that a wait goes on over
  */
 public record WaitSides(int begins, int trigger, int answers, int mayAnswer, int response, int isCycle, int carries) {
+    /** Returns all that it names. */
+    CoverStructure.Fixed fixed() {
+        return new CoverStructure.Fixed(
+                List.of(begins, answers, mayAnswer, isCycle), List.of(trigger, response), List.of());
+    }
+
     /** Whether a move does not end a wait, unless its target does. */
     boolean continues(CoverMove move) {
         CoverSwitch change = move.change();

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
 import org.reachline.platform.memory.MemoryAccount;
@@ -33,10 +35,15 @@ import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.StationLine;
 import org.reachline.testing.Models;
 
-/** Asks the same of a cover with and without its symmetry. The covers have every station exactly and many zones, so the answers are equal. */
+/**
+ * Asks the same of a cover with and without its symmetry. The covers have every station exactly and many zones, so the answers are equal. Only
+ * a game may be won more often with symmetry, on about one line in a hundred, since sorting also tells which of two cells began first.
+ */
 class SymmetryTest {
     /** A search with this budget looks for no swaps. */
     private static final long SMALL_BUDGET = 999_999;
+
+    private static final int SEEDS = 40;
 
     private int reducedCovers;
 
@@ -74,9 +81,24 @@ class SymmetryTest {
         });
     }
 
+    /** These are two such lines. */
+    @ParameterizedTest
+    @ValueSource(ints = {80, 160})
+    void whatOnlySymmetryProvesIsTrue(int seed) {
+        List<String> places = List.of("robot.idle", "robot.away", "c1.m.idle", "c1.m.busy", "c1.m.done", "c2.m.busy");
+        StringBuilder claims = new StringBuilder("configuration All {\n");
+        for (String goal : List.of("c1.m.stuck", "c2.m.stuck", "c2.m.done")) {
+            claims.append(" property p%d : EF %s\n".formatted(claims.length(), goal));
+            places.forEach(from ->
+                    claims.append(" property p%d : AG (%s implies EF %s)\n".formatted(claims.length(), from, goal)));
+        }
+        ProofComparison ladder = new ProofComparison();
+        ladder.compare(RandomParallelLines.text(seed).replace("configuration All {", claims), "seed " + seed);
+        assertThat(ladder.proved.count("Holds")).isGreaterThan(places.size());
+    }
+
     private void forEachLine(Function<Watched, List<CoverQuery<?>>> queries) {
-        int seeds = Integer.getInteger("reachline.seeds", 40);
-        for (int seed = 0; seed < seeds; seed++) {
+        for (int seed = 0; seed < SEEDS; seed++) {
             String text = RandomParallelLines.text(seed);
             Watched line = watch(new StationLine(ModelReader.read(Models.sources(text))));
             List<CoverQuery<?>> all = queries.apply(line);
@@ -87,7 +109,7 @@ class SymmetryTest {
             }
             reducedCovers += reduced ? 1 : 0;
         }
-        assertThat(reducedCovers).isGreaterThan(seeds / 3);
+        assertThat(reducedCovers).isGreaterThan(SEEDS / 3);
     }
 
     private static Watched watch(StationLine line) {

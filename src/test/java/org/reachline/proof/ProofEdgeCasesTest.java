@@ -9,7 +9,6 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.language.ModelReader;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Small models at the edges of the rules for fair paths, planned ends, exits and timers that run out. Each is held against the plain definitions. */
@@ -34,9 +33,6 @@ class ProofEdgeCasesTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "the rule follows only the urgent switches that may be on a loop",
-            failsWith = "fair_path_exists by Passed")
     void aStateHasNoFairPathIfAnUrgentSwitchLeadsItToOneThatHasNone() {
         compare(FLICKERING
                 + "urgent switch go : Starting -> Running when timer.over keep all  allow fair_path_exists in Running");

@@ -121,7 +121,8 @@ final class RandomParallelLines {
 
     private String configuration(String name, int absent, int odd, String claims) {
         return "configuration %s {\n instance robot : Robot\n".formatted(name)
-                + each(cell -> cell == absent ? "" : """
+                + each(cell ->
+                        cell == absent ? "" : """
                          instance c# : Cell(%d)
                          connect c#.free -> robot.free#
                          connect c#.ready -> robot.ready#

@@ -38,7 +38,8 @@ final class CoverStructure {
         places = net.tokenLimits().stream()
                 .mapToInt(limit -> vertex("place", limit))
                 .toArray();
-        modes = vertices("mode", net.modes().size(), net.entries().stream().boxed().toList());
+        modes = vertices(
+                "mode", net.modes().size(), net.entries().stream().boxed().toList());
         facts = vertices("fact", first.facts().size(), fixed.facts);
         signals = vertices("signal", first.signals().size(), fixed.signals);
         ports = vertices("port", first.ports().size(), fixed.ports);
@@ -115,7 +116,8 @@ final class CoverStructure {
             int[] optionVertices = options.stream()
                     .mapToInt(option -> addFormula(part(mode, "option"), option))
                     .toArray();
-            int[] own = transitions.stream().mapToInt(_ -> part(mode, "transition")).toArray();
+            int[] own =
+                    transitions.stream().mapToInt(_ -> part(mode, "transition")).toArray();
             IntStream.range(0, own.length)
                     .forEach(index -> addTransition(own[index], transitions.get(index), own, optionVertices));
             IntStream.range(0, facts.length)

@@ -166,7 +166,8 @@ final class Game {
     }
 
     private BitSet candidatesOf(Hold own) {
-        BitSet candidates = (BitSet) arena.stoppedBy.getOrDefault(own.place, new BitSet()).clone();
+        BitSet candidates =
+                (BitSet) arena.stoppedBy.getOrDefault(own.place, new BitSet()).clone();
         candidates.and(through.get(own.goal));
         candidates.andNot(won.get(own.goal));
         return candidates;

@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,8 +9,6 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ordering.Orders;
-
-import static java.util.Objects.requireNonNull;
 
 /**
  * All that a cover's swaps make of one thing, such as the goal "this oven bakes" for each of some equal ovens. An edge renames the marking that

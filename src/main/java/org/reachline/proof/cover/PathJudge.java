@@ -64,7 +64,11 @@ final class PathJudge {
                 common(operands.stream().map(this::surely).toList());
             case CanReach reach -> surelyReaching(reach);
             case CanReachAfter(int signal, List<Integer> goals) -> {
-                Game game = new Game(arena, orbitOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE)), this::surely, switching);
+                Game game = new Game(
+                        arena,
+                        orbitOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE)),
+                        this::surely,
+                        switching);
                 game.solve();
                 yield arena.where(marking -> game.winsAfter(signal, marking));
             }

@@ -40,7 +40,10 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
 
     @Override
     public Doubts answer(CoverSearch search) {
-        CoverGraph graph = search.newSortedGraph(0, new CoverStructure.Fixed(List.of(), List.of(), ports.stream().boxed().toList()));
+        CoverGraph graph = search.newSortedGraph(
+                0,
+                new CoverStructure.Fixed(
+                        List.of(), List.of(), ports.stream().boxed().toList()));
         Checker checker = new Checker(this, graph);
         search.run(graph, checker);
         if (checker.hasSeenEnough()) {

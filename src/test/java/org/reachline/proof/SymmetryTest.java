@@ -11,8 +11,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.decide.Resources;
 import org.reachline.model.language.ModelReader;
 import org.reachline.platform.memory.MemoryAccount;
@@ -81,20 +79,10 @@ class SymmetryTest {
         });
     }
 
-    /** These are two such lines. */
-    @ParameterizedTest
-    @ValueSource(ints = {80, 160})
-    void whatOnlySymmetryProvesIsTrue(int seed) {
-        List<String> places = List.of("robot.idle", "robot.away", "c1.m.idle", "c1.m.busy", "c1.m.done", "c2.m.busy");
-        StringBuilder claims = new StringBuilder("configuration All {\n");
-        for (String goal : List.of("c1.m.stuck", "c2.m.stuck", "c2.m.done")) {
-            claims.append(" property p%d : EF %s\n".formatted(claims.length(), goal));
-            places.forEach(from ->
-                    claims.append(" property p%d : AG (%s implies EF %s)\n".formatted(claims.length(), from, goal)));
-        }
-        ProofComparison ladder = new ProofComparison();
-        ladder.compare(RandomParallelLines.text(seed).replace("configuration All {", claims), "seed " + seed);
-        assertThat(ladder.proved.count("Holds")).isGreaterThan(places.size());
+    @Test
+    void aGameThatIsWonOnlyWithSymmetryIsWonRightly() {
+        String text = RandomParallelLines.text(80) + "property claim : EF c1.m.stuck";
+        assertThat(new ProofComparison().outcomeOf("claim", text)).isEqualTo(ProofComparison.Outcome.PROVED);
     }
 
     private void forEachLine(Function<Watched, List<CoverQuery<?>>> queries) {

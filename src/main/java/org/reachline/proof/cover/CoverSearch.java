@@ -90,7 +90,7 @@ public final class CoverSearch {
         return newGraph(horizon, mostWork < WORK_FOR_SYMMETRY ? List.of() : CoverStructure.swapsOf(net, fixed));
     }
 
-    private CoverGraph newGraph(long horizon, List<Renaming> swaps) {
+    private CoverGraph newGraph(long horizon, List<CoverRenaming> swaps) {
         graph = new CoverGraph(net, new ClockPlaces(net, horizon), new Symmetry(net, swaps), memory);
         return graph;
     }

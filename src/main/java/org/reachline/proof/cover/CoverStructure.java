@@ -48,10 +48,10 @@ final class CoverStructure {
         net.switches().forEach(this::addSwitch);
     }
 
-    static List<Renaming> swapsOf(CoverNet net, Fixed fixed) {
+    static List<CoverRenaming> swapsOf(CoverNet net, Fixed fixed) {
         CoverStructure drawn = new CoverStructure(net, fixed);
         return drawn.graph.swapsOfFirst(net.placeCount()).stream()
-                .map(images -> new Renaming(
+                .map(images -> new CoverRenaming(
                         among(drawn.places, images),
                         among(drawn.modes, images),
                         among(drawn.facts, images),

@@ -19,7 +19,7 @@ final class Orbit<T> {
     final List<T> members = new ArrayList<>();
 
     private final Symmetry symmetry;
-    private final BiFunction<Renaming, T, T> renamed;
+    private final BiFunction<CoverRenaming, T, T> renamed;
     private final Map<T, Integer> indexes = new HashMap<>();
 
     /** By renaming, what becomes of each member, and what each has been. */
@@ -28,12 +28,12 @@ final class Orbit<T> {
     private final int[] @Nullable [] backwards;
 
     /** Knows only the renamings that the symmetry has numbered so far. */
-    Orbit(Symmetry symmetry, T first, BiFunction<Renaming, T, T> renamed) {
+    Orbit(Symmetry symmetry, T first, BiFunction<CoverRenaming, T, T> renamed) {
         this.symmetry = symmetry;
         this.renamed = renamed;
         add(first);
         for (int index = 0; index < members.size(); index++) {
-            for (Renaming swap : symmetry.swaps) {
+            for (CoverRenaming swap : symmetry.swaps) {
                 add(renamed.apply(swap, members.get(index)));
             }
         }

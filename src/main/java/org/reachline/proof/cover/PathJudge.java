@@ -106,7 +106,7 @@ final class PathJudge {
                 graph.symmetry.isTrivial()
                         ? reach
                         : graph.symmetry.renaming(Symmetry.IDENTITY).of(reach),
-                Renaming::of);
+                CoverRenaming::of);
     }
 
     private BitSet surelyReaching(CanReach reach) {
@@ -144,7 +144,7 @@ final class PathJudge {
 
     private List<Integer> withRenamings(List<Integer> signals) {
         return signals.stream()
-                .flatMap(signal -> new Orbit<>(graph.symmetry, signal, Renaming::signal).members.stream())
+                .flatMap(signal -> new Orbit<>(graph.symmetry, signal, CoverRenaming::signal).members.stream())
                 .distinct()
                 .toList();
     }

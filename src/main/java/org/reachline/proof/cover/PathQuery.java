@@ -28,7 +28,7 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
 
     @Override
     public Proofs answer(CoverSearch search) {
-        CoverGraph graph = formulas.stream().map(Asked::formula).allMatch(Renaming::suits)
+        CoverGraph graph = formulas.stream().map(Asked::formula).allMatch(CoverRenaming::suits)
                 ? search.newSortedGraph(0, CoverStructure.Fixed.NOTHING)
                 : search.newGraph(0);
         search.run(graph, _ -> mostZones);

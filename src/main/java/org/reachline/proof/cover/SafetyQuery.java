@@ -21,7 +21,7 @@ public record SafetyQuery(List<Check> checks, BitSet ports, boolean wantsAllBrea
             return new Check(otherMode, fact, sent, taken);
         }
 
-        private static Check renamed(Renaming renaming, Check check) {
+        private static Check renamed(CoverRenaming renaming, Check check) {
             return new Check(
                     renaming.modes()[check.mode],
                     renaming.fact(check.fact),

@@ -11,7 +11,7 @@ import org.reachline.model.ordering.Orders;
 
 /**
  * Lets one marking of a cover stand for all that its swaps turn it into. It sorts a marking by swapping for as long as that makes it smaller,
- * and numbers the {@link Renaming}s that this takes. Markings that could be one may stay apart, which only costs time. One thread uses it at a time.
+ * and numbers the {@link CoverRenaming}s that this takes. Markings that could be one may stay apart, which only costs time. One thread uses it at a time.
  */
 final class Symmetry {
     /** The number of the renaming that changes nothing. */
@@ -19,12 +19,12 @@ final class Symmetry {
 
     private static final int UNKNOWN = -1;
 
-    final List<Renaming> swaps;
+    final List<CoverRenaming> swaps;
 
     /** By swap, the lower place of each pair that it exchanges, in ascending order. */
     private final int[][] lowerPlaces;
 
-    private final List<Renaming> renamings = new ArrayList<>();
+    private final List<CoverRenaming> renamings = new ArrayList<>();
     private final Map<List<Integer>, Integer> numbers = new HashMap<>();
 
     /** By renaming, the old place for each new one. */
@@ -33,14 +33,14 @@ final class Symmetry {
     /** By renaming and then by swap, the number of the two in a row. */
     private final IntArrayList products = new IntArrayList();
 
-    Symmetry(CoverNet net, List<Renaming> swaps) {
+    Symmetry(CoverNet net, List<CoverRenaming> swaps) {
         this.swaps = swaps;
         lowerPlaces = swaps.stream()
                 .map(swap -> IntStream.range(0, net.placeCount())
                         .filter(place -> place < swap.places()[place])
                         .toArray())
                 .toArray(int[][]::new);
-        numberOf(Renaming.identityOf(net));
+        numberOf(CoverRenaming.identityOf(net));
     }
 
     boolean isTrivial() {
@@ -52,7 +52,7 @@ final class Symmetry {
         return renamings.size();
     }
 
-    Renaming renaming(int number) {
+    CoverRenaming renaming(int number) {
         return renamings.get(number);
     }
 
@@ -75,7 +75,7 @@ final class Symmetry {
 
     /** Markings are ordered by their modes, and then by their tokens from the first place on. */
     private boolean lowers(int swap, long[] packed, MarkingFields fields) {
-        Renaming own = swaps.get(swap);
+        CoverRenaming own = swaps.get(swap);
         int mode = fields.mode(packed, 0);
         if (own.modes()[mode] != mode) {
             return own.modes()[mode] < mode;
@@ -90,7 +90,7 @@ final class Symmetry {
     }
 
     private void exchange(int swap, long[] packed, MarkingFields fields) {
-        Renaming own = swaps.get(swap);
+        CoverRenaming own = swaps.get(swap);
         int mode = fields.mode(packed, 0);
         fields.addToMode(packed, own.modes()[mode] - mode);
         for (int place : lowerPlaces[swap]) {
@@ -110,7 +110,7 @@ final class Symmetry {
         return products.getInt(at);
     }
 
-    private int numberOf(Renaming renaming) {
+    private int numberOf(CoverRenaming renaming) {
         return numbers.computeIfAbsent(renaming.numbers(), _ -> {
             renamings.add(renaming);
             oldPlaces.add(Orders.positions(renaming.places()));

@@ -18,18 +18,18 @@ import org.reachline.proof.cover.PathFormula.Unknown;
 import org.reachline.proof.cover.PathFormula.WaitsEnd;
 
 /** A renumbering that leaves a cover the same. Each array has the new index for each old one. Nobody changes them. */
-record Renaming(int[] places, int[] modes, int[] facts, int[] signals) {
-    static Renaming identityOf(CoverNet net) {
+record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
+    static CoverRenaming identityOf(CoverNet net) {
         CoverMode first = net.modes().getFirst();
-        return new Renaming(
+        return new CoverRenaming(
                 IntStream.range(0, net.placeCount()).toArray(),
                 IntStream.range(0, net.modes().size()).toArray(),
                 IntStream.range(0, first.facts().size()).toArray(),
                 IntStream.range(0, first.signals().size()).toArray());
     }
 
-    Renaming andThen(Renaming next) {
-        return new Renaming(
+    CoverRenaming andThen(CoverRenaming next) {
+        return new CoverRenaming(
                 images(places, next.places),
                 images(modes, next.modes),
                 images(facts, next.facts),
@@ -62,7 +62,7 @@ record Renaming(int[] places, int[] modes, int[] facts, int[] signals) {
             case Fact _, Unknown _, FallsDue _, HasEdge _, MovesOrEnds _, HasFairPath _ -> true;
             case FollowsFrom(PathFormula sufficient) -> suits(sufficient);
             case Negation(PathFormula operand) -> suits(operand);
-            case All(List<PathFormula> operands) -> operands.stream().allMatch(Renaming::suits);
+            case All(List<PathFormula> operands) -> operands.stream().allMatch(CoverRenaming::suits);
             case CanReach reach -> suits(reach.through()) && suits(reach.goal());
             case CanReachAfter _, MustReach _, WaitsEnd _ -> false;
         };

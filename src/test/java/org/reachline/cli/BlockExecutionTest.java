@@ -217,6 +217,28 @@ class BlockExecutionTest {
     }
 
     @Test
+    void aMultiplexerOfEventsTellsWhichInputHasCome() throws IOException {
+        Path top = top().block("mux", "E_MUX_3")
+                .block("product", "MUL_2", "IN2=UINT#7")
+                .wire("Event", "INIT mux.EI3", "mux.EO product.REQ")
+                .wire("Data", "mux.K product.IN1")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("AX Top.product.OUT == 14", top)).isTrue();
+    }
+
+    @Test
+    void aGuardIsOnlyWorkedOutWhenItsEventComes() throws IOException {
+        Path top = new BlockXml("Top")
+                .in("REQ N", "OTHER")
+                .vars("Input", "N INT")
+                .on("REQ AND 6 / N > 1", "")
+                .write(folder, "fbt");
+
+        assertThat(commands.check(0, top, "--range", "N=1..2")).contains("ok");
+    }
+
+    @Test
     void aVariableThatIsCopiedOrOverwrittenUnseenKeepsOneValue() throws IOException {
         Path top = new BlockXml("Top")
                 .in("SET IN", "SHIFT")

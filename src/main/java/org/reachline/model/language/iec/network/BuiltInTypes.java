@@ -24,7 +24,7 @@ final class BuiltInTypes {
     private static final Pattern IO =
             Pattern.compile("(LOGIBUS_)?[IQ][XBWDLE]|(PUBLISH|SUBSCRIBE|CLIENT|SERVER|PUBL|SUBL)(_\\d+){1,2}|.*_HMI");
     private static final Pattern NUMBERED =
-            Pattern.compile("(AND|OR|XOR|ADD|E_SPLIT|E_MERGE|PUBLISH|SUBSCRIBE)_(\\d{1,2})(?:_BOOL)?");
+            Pattern.compile("(AND|OR|XOR|ADD|MUL|E_SPLIT|E_MERGE|E_MUX|PUBLISH|SUBSCRIBE)(?:_BOOL)?_(\\d{1,2})(?:_BOOL)?");
 
     /** Where the block of the type stands. */
     private final Location location;
@@ -70,14 +70,16 @@ final class BuiltInTypes {
         return switch (numbered.group(1)) {
             case "E_SPLIT" -> relay(List.of("EI"), numbered("EO", count));
             case "E_MERGE" -> relay(numbered("EI", count), List.of("EO"));
+            case "E_MUX" -> multiplexer(count);
+            
             case "PUBLISH" -> communication("REQ", numbered("SD_", count), "CNF", List.of());
             case "SUBSCRIBE" -> communication("RSP", List.of(), "IND", numbered("RD_", count));
             default ->
                 type(
                         List.of(event("REQ", numbered("IN", count))),
                         List.of(event("CNF", List.of("OUT"))),
-                        variables(numbered("IN", count), type.endsWith("_BOOL") ? "BOOL" : "ANY"),
-                        variables(List.of("OUT"), type.endsWith("_BOOL") ? "BOOL" : "ANY"));
+                        variables(numbered("IN", count), type.contains("_BOOL") ? "BOOL" : "ANY"),
+                        variables(List.of("OUT"), type.contains("_BOOL") ? "BOOL" : "ANY"));
         };
     }
 
@@ -90,6 +92,21 @@ final class BuiltInTypes {
                 .map(input -> node("ECState", Map.of("name", input), actions))
                 .toList();
         return type(events(inputs), events(outputs), List.of(), List.of(), node("SimpleFB", Map.of(), states));
+    }
+
+    /** It sends EO, with the position of the input that has come as K. */
+    private Optional<XmlNode> multiplexer(int count) {
+        List<XmlNode> body = new ArrayList<>();
+        for (int position = 0; position < count; position++) {
+            XmlNode text = node("ST", Map.of("text", "K := " + position + ";"), List.of());
+            body.add(node("Algorithm", Map.of("name", "EI" + (position + 1)), List.of(text)));
+        }
+        return type(
+                events(numbered("EI", count)),
+                List.of(event("EO", List.of("K"))),
+                List.of(),
+                variables(List.of("K"), "UINT"),
+                node("SimpleFB", Map.of(), body));
     }
 
     private Optional<XmlNode> communication(String request, List<String> sent, String answer, List<String> received) {

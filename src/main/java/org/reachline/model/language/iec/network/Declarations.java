@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.network;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.HashMap;
@@ -62,12 +63,12 @@ final class Declarations implements StNames {
         DataType type = DataType.named(declaration.get("Type"));
         String size = declaration.get("ArraySize");
         boolean isArray = !size.isEmpty() && !size.equals("0");
-        Optional<Cell.Range> bounds = isArray ? bounds(size, declaration) : Optional.empty();
+        List<Cell.Range> bounds = isArray ? dimensions(size, declaration) : List.of();
         Variable variable = Variable.of(
                 path,
                 Cell.Kind.VARIABLE,
                 isArray && bounds.isEmpty() ? DataType.named("ARRAY") : type,
-                bounds.orElse(null),
+                bounds,
                 declaration.location());
         if (parameter != null && !parameter.get("Value").isEmpty()) {
             initialize(variable, parameter, "Value");
@@ -75,6 +76,13 @@ final class Declarations implements StNames {
             initialize(variable, declaration, "InitialValue");
         }
         return variable;
+    }
+
+    /** Returns none unless all can be worked out. */
+    private List<Cell.Range> dimensions(String sizes, XmlNode declaration) {
+        List<String> written = Splitter.on(',').trimResults().splitToList(sizes);
+        List<Cell.Range> known = written.stream().flatMap(size -> bounds(size, declaration).stream()).toList();
+        return known.size() == written.size() ? known : List.of();
     }
 
     private Optional<Cell.Range> bounds(String size, XmlNode declaration) {

@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.st;
 
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,6 +35,9 @@ public final class StExpressions {
     private final StLexer tokens;
     private final StNames names;
     private int operators;
+
+    /** Counts the divisions, indices and selections so far. An operand that has one may fail, so it is never skipped. */
+    private int risks;
 
     /**
      * A scalar that can be read or assigned, or else a whole array.
@@ -106,7 +110,9 @@ public final class StExpressions {
     }
 
     private StTerm continued(StTerm first) {
-        StTerm term = first;
+        // The guard of an event is only looked at when that comes.
+        Location location = tokens.location();
+        StTerm term = tokens.accept("AND", "&") ? StOperators.binary("AND", first, level(2), location) : first;
         for (int level = LEVELS.size() - 1; level >= 0; level--) {
             term = chain(term, level);
         }
@@ -156,9 +162,29 @@ public final class StExpressions {
         while (LEVELS.get(level).contains(tokens.peek())) {
             Location location = countOperator();
             String operator = tokens.take();
-            term = StOperators.binary(operator.equals("&") ? "AND" : operator, term, level(level + 1), location);
+            List<Consumer<CellStore>> before = new ArrayList<>();
+            StTerm right = operand(() -> level(level + 1), before);
+            countRisk(operator);
+            term = StOperators.binary(operator.equals("&") ? "AND" : operator, term, right, location)
+                    .after(before);
         }
         return term;
+    }
+
+    /**
+     * FORTE works out every operand, also one of AND or SEL that decides nothing. To look at all of them would split a reaction
+     * into more cases, so only one that may fail is worked out beforehand, by a step that is added to the list.
+     */
+    private StTerm operand(Supplier<StTerm> reader, List<Consumer<CellStore>> before) {
+        int earlier = risks;
+        StTerm term = reader.get();
+        return risks == earlier ? term : term.keptBy(before::add);
+    }
+
+    private void countRisk(String operatorOrFunction) {
+        if (List.of("/", "MOD", "DIV", "MUX").contains(operatorOrFunction)) {
+            risks++;
+        }
     }
 
     private Location countOperator() {
@@ -209,15 +235,17 @@ public final class StExpressions {
         }
         tokens.expect("(");
         List<StTerm> arguments = new ArrayList<>();
+        List<Consumer<CellStore>> before = new ArrayList<>();
         do {
             if (tokens.peek(1).equals(":=") || tokens.peek(1).equals("=>")) {
                 throw tokens.error("not supported: named arguments of " + function);
             }
             var _ = countOperator();
-            arguments.add(inner());
+            arguments.add(operand(this::inner, before));
         } while (tokens.accept(","));
         tokens.expect(")");
-        return StOperators.call(function, arguments, location);
+        countRisk(function);
+        return StOperators.call(function, arguments, location).after(before);
     }
 
     static ModelException unsupportedCall(String name, Location location) {
@@ -271,7 +299,7 @@ public final class StExpressions {
         String name = ofAdapter ? first + tokens.take() + tokens.take() : first;
         Optional<Variable> own = variable(name)
                 .or(() -> names.event(name)
-                        .map(cell -> new Variable(name, DataType.BOOL, List.of(cell), null, location)));
+                        .map(cell -> new Variable(name, DataType.BOOL, List.of(cell), List.of(), location)));
         Variable variable = own.or(() -> names.constant(name))
                 .orElseThrow(() -> tokens.at(".") && tokens.peek(2).equals("(")
                         ? unsupportedCall(dotted, location)
@@ -289,14 +317,19 @@ public final class StExpressions {
             Optional<Cell> only = Optional.of(variable.cells().getFirst());
             return new Access(variable, _ -> only, firstIndex != null, bit(), own.isEmpty());
         }
-        StTerm index = inner();
+        StTerm index = index();
         tokens.expect("]");
         Function<CellStore, Optional<Cell>> element = store -> {
             long number = store.number(index.code().apply(store), "an index", location);
-            variable.requireElement(number, location);
+            variable.requireElement(0, number, location);
             return Optional.of(variable.cells().get((int) (number - firstIndex)));
         };
         return new Access(variable, element, false, bit(), own.isEmpty());
+    }
+
+    private StTerm index() {
+        risks++;
+        return inner();
     }
 
     /** Reads any {@code .3} or {@code .%X3}. */
@@ -312,27 +345,35 @@ public final class StExpressions {
         return Integer.parseInt(number);
     }
 
-    /** Reads the members and indices of a variable that is not tracked. Returns what checks its first index, if the bounds are known. */
+    /**
+     * Reads the members and indices of a variable that is not tracked, and returns what checks the indices. Bounds that only a
+     * type's file gives are not known, so an index there must be a literal, which 4diac itself checks.
+     */
     private Consumer<CellStore> untrackedSelectors(Variable variable, Location location) {
-        boolean isBounded = variable.bounds() != null && tokens.at("[");
-        List<StTerm> indices = new ArrayList<>();
+        List<Consumer<CellStore>> checks = new ArrayList<>();
+        boolean inMember = false;
         while (tokens.at(".", "[")) {
             if (tokens.take().equals(".")) {
                 var _ = tokens.accept("%");
                 var _ = tokens.take();
-            } else {
-                do {
-                    indices.add(inner());
-                } while (tokens.accept(","));
-                tokens.expect("]");
+                inMember = true;
+                continue;
             }
+            do {
+                StTerm index = index();
+                int dimension = checks.size();
+                if (!inMember && dimension < variable.bounds().size()) {
+                    checks.add(store -> variable.requireElement(
+                            dimension, store.number(index.code().apply(store), "an index", location), location));
+                } else if (index.literal().isEmpty()) {
+                    throw new ModelException(
+                            location,
+                            "not supported: a computed index within %s, whose bounds are not in its declaration"
+                                    .formatted(variable.name()));
+                }
+            } while (tokens.accept(","));
+            tokens.expect("]");
         }
-        return store -> {
-            List<StValue> values =
-                    indices.stream().map(index -> index.code().apply(store)).toList();
-            if (isBounded) {
-                variable.requireElement(store.number(values.getFirst(), "an index", location), location);
-            }
-        };
+        return store -> checks.forEach(check -> check.accept(store));
     }
 }

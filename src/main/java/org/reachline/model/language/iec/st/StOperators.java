@@ -44,8 +44,11 @@ public final class StOperators {
     private static final Pattern CONVERSION =
             Pattern.compile("(?:(?:%s|W?CHAR|L?DATE|L?TOD|L?DT)_)?TO_(?:%s)".formatted(ELEMENTARY, ELEMENTARY));
 
+    /** 4diac's functions that write a value as text, or read one from it. */
+    private static final Pattern AS_TEXT = Pattern.compile("(?:(?:%1$s)_)?AS_W?STRING|W?STRING_AS_(?:%1$s)".formatted(ELEMENTARY));
+
     /** 4diac's functions that give a time as a number. */
-    private static final Pattern IN_UNIT = Pattern.compile("TIME_IN_(S|MS|US|NS)_TO_(U?LINT|LREAL)");
+    private static final Pattern IN_UNIT = Pattern.compile("TIME_IN_(S|MS|US|NS)_TO_(U?[DL]INT|LREAL)");
 
     private static final StValue UNKNOWN_UNIT =
             new StValue.Untracked("a conversion between a time and a number, whose unit differs between runtimes");
@@ -58,6 +61,7 @@ public final class StOperators {
                 || ARGUMENTS.containsKey(name)
                 || OF_REALS.contains(name)
                 || OF_STRINGS.contains(name)
+                || AS_TEXT.matcher(name).matches()
                 || IN_UNIT.matcher(name).matches()
                 || CONVERSION.matcher(name).matches();
     }
@@ -96,7 +100,8 @@ public final class StOperators {
         StTerm left = leftAsWritten.usedAs(common);
         StTerm right = rightAsWritten.usedAs(common);
         DataType operands = left.exceeds(common) || right.exceeds(common) ? DataType.ANY_INT : common;
-        if (operator.equals("**") || !operands.isTracked()) {
+        boolean divides = (operator.equals("/") || operator.equals("MOD")) && !isReal(operands);
+        if (operator.equals("**") || (!operands.isTracked() && !divides)) {
             DataType untracked = operands.isTracked() ? DataType.named("REAL") : operands;
             return untrackedOf(
                     COMPARISONS.contains(operator) ? DataType.BOOL : untracked,
@@ -106,7 +111,7 @@ public final class StOperators {
         }
         DataType type = COMPARISONS.contains(operator) ? DataType.BOOL : operands;
         LongBinaryOperator operation = operation(operator);
-        boolean divides = operator.equals("/") || operator.equals("MOD");
+        
         StValue absorbing = !type.isBool()
                 ? null
                 : operator.equals("AND") ? StValue.ZERO : operator.equals("OR") ? StValue.ONE : null;
@@ -132,9 +137,14 @@ public final class StOperators {
                 location);
     }
 
+    /** Any other type that is not tracked may stand for an integer, such as a member of a structure. */
+    private static boolean isReal(DataType type) {
+        return type.name().equals("REAL") || type.name().equals("LREAL");
+    }
+
     private static DataType wider(DataType one, DataType other) {
         if (!one.isTracked() || !other.isTracked()) {
-            return one.isTracked() ? other : one;
+            return one.isTracked() || isReal(other) ? other : one;
         }
         if (one.isGeneric() || other.isGeneric()) {
             return one.isGeneric() ? other : one;
@@ -189,8 +199,8 @@ public final class StOperators {
 
     /** The name must be a {@link #isFunction function}. */
     static StTerm call(String name, List<StTerm> arguments, Location location) {
-        if (OF_REALS.contains(name) || OF_STRINGS.contains(name)) {
-            DataType type = DataType.named(OF_REALS.contains(name) ? "REAL" : "STRING");
+        if (OF_REALS.contains(name) || OF_STRINGS.contains(name) || AS_TEXT.matcher(name).matches()) {
+            DataType type = DataType.named(name.equals("TRUNC") ? "truncated REAL" : OF_REALS.contains(name) ? "REAL" : "STRING");
             return untrackedOf(type, type.untracked(), arguments, location);
         }
         String operator = OPERATORS.get(name);

@@ -179,7 +179,7 @@ public final class StStatements {
                     tokens.accept(":=") ? expressions.expression() : StTerm.constant(type, StValue.ZERO, location);
             tokens.expect(";");
             for (String name : names) {
-                Variable variable = Variable.of(name, Cell.Kind.TEMPORARY, type, null, location);
+                Variable variable = Variable.of(name, Cell.Kind.TEMPORARY, type, List.of(), location);
                 expressions.temporaries.put(name, variable);
                 starts.add(assign(
                         new Access(variable, _ -> variable.cells().stream().findFirst(), false, -1, false), initial));
@@ -270,12 +270,10 @@ public final class StStatements {
 
     /** Adds a step that works a term out, and returns a term that keeps that value. */
     private static StTerm fixed(StTerm term, List<Code> steps) {
-        Cell kept = new Cell("FOR", Cell.Kind.TEMPORARY, term.type(), term.location());
-        steps.add(store -> {
-            store.writes.put(kept, term.look(store));
+        return term.keptBy(step -> steps.add(store -> {
+            step.accept(store);
             return Flow.NEXT;
-        });
-        return new StTerm(term.type(), store -> store.get(kept), term.location());
+        }));
     }
 
     /** It goes on while the tests before and after the body hold. */

@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.st;
 
+import java.util.function.Consumer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.reachline.model.Location;
@@ -46,6 +48,26 @@ public record StTerm(DataType type, Function<CellStore, StValue> code, Location 
         return code instanceof Constant(StValue.Known literal)
                 && other.isTracked()
                 && !other.fit(literal).equals(literal);
+    }
+
+    /** Hands out a step that works this out, and returns a term that has the value from the last such step. */
+    StTerm keptBy(Consumer<Consumer<CellStore>> steps) {
+        Cell kept = new Cell("", Cell.Kind.TEMPORARY, type, location);
+        steps.accept(store -> store.writes.put(kept, code.apply(store)));
+        return new StTerm(type, store -> store.get(kept), location);
+    }
+
+    /** Returns a term that first takes some steps. */
+    StTerm after(List<Consumer<CellStore>> steps) {
+        return steps.isEmpty()
+                ? this
+                : new StTerm(
+                        type,
+                        store -> {
+                            steps.forEach(step -> step.accept(store));
+                            return code.apply(store);
+                        },
+                        location);
     }
 
     /** Returns a known or an untracked value. */

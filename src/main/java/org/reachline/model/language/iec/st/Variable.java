@@ -9,39 +9,40 @@ import org.reachline.model.Location;
  * A declared variable or constant.
  *
  * @param cells one for a scalar, one for each element of an array, and none if its type is not tracked
- * @param bounds the indices of an array, tracked or not; null for a scalar, or if they are not known
+ * @param bounds the indices of each dimension of an array, tracked or not; none for a scalar, or if they are not known
  */
 public record Variable(
-        String name, DataType declared, List<Cell> cells, Cell.@Nullable Range bounds, Location location) {
+        String name, DataType declared, List<Cell> cells, List<Cell.Range> bounds, Location location) {
     private static final int LONGEST_ARRAY = 256;
 
-    /** Takes the bounds of an array, or null for a scalar. A longer array than {@value #LONGEST_ARRAY} is not tracked. */
+    /** An array of several dimensions, or longer than {@value #LONGEST_ARRAY}, is not tracked. */
     public static Variable of(
-            String name, Cell.Kind kind, DataType type, Cell.@Nullable Range bounds, Location location) {
+            String name, Cell.Kind kind, DataType type, List<Cell.Range> bounds, Location location) {
         if (!type.isTracked()) {
             return new Variable(name, type, List.of(), bounds, location);
         }
-        if (bounds == null) {
-            return new Variable(name, type, List.of(new Cell(name, kind, type, location)), null, location);
+        if (bounds.isEmpty()) {
+            return new Variable(name, type, List.of(new Cell(name, kind, type, location)), bounds, location);
         }
-        long last = bounds.greatest() - bounds.least();
-        if (last < 0 || last >= LONGEST_ARRAY) {
+        long first = bounds.getFirst().least();
+        long last = bounds.getFirst().greatest() - first;
+        if (bounds.size() > 1 || last < 0 || last >= LONGEST_ARRAY) {
             return of(name, kind, DataType.named("ARRAY"), bounds, location);
         }
         List<Cell> cells = IntStream.rangeClosed(0, (int) last)
-                .mapToObj(offset -> new Cell(name + "[" + (bounds.least() + offset) + "]", kind, type, location))
+                .mapToObj(offset -> new Cell(name + "[" + (first + offset) + "]", kind, type, location))
                 .toList();
         return new Variable(name, type, cells, bounds, location);
     }
 
     /** Returns null unless it is a tracked array. */
     public @Nullable Long firstIndex() {
-        return bounds == null || cells.isEmpty() ? null : bounds.least();
+        return bounds.isEmpty() || cells.isEmpty() ? null : bounds.getFirst().least();
     }
 
     /** Throws {@link RuntimeFault} if an index is outside its bounds. */
-    void requireElement(long index, Location use) {
-        if (bounds != null && (index < bounds.least() || index > bounds.greatest())) {
+    void requireElement(int dimension, long index, Location use) {
+        if (index < bounds.get(dimension).least() || index > bounds.get(dimension).greatest()) {
             throw new RuntimeFault(RuntimeFault.Kind.BAD_INDEX, name + " has no element " + index, use);
         }
     }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.st;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,14 +21,16 @@ class StStatementsTest implements StNames {
     StStatementsTest() {
         Map.of("N", "INT", "I", "INT", "U", "USINT", "W", "WORD", "B", "BOOL", "D", "TIME", "R", "REAL", "S", "STRING")
                 .forEach((name, type) ->
-                        variables.put(name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), null, START)));
+                        variables.put(name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), List.of(), START)));
         for (String array : new String[] {"A", "C"}) {
             variables.put(
-                    array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(1, 3), START));
+                    array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), List.of(new Cell.Range(1, 3)), START));
         }
-        variables.put("F", Variable.of("F", Cell.Kind.VARIABLE, DataType.named("REAL"), new Cell.Range(1, 3), START));
+        List<Cell.Range> square = List.of(new Cell.Range(0, 2), new Cell.Range(1, 2));
+        variables.put("M", Variable.of("M", Cell.Kind.VARIABLE, DataType.named("INT"), square, START));
+        variables.put("F", Variable.of("F", Cell.Kind.VARIABLE, DataType.named("REAL"), List.of(new Cell.Range(1, 3)), START));
         variables.put(
-                "LONG", Variable.of("LONG", Cell.Kind.VARIABLE, DataType.named("INT"), new Cell.Range(0, 999), START));
+                "LONG", Variable.of("LONG", Cell.Kind.VARIABLE, DataType.named("INT"), List.of(new Cell.Range(0, 999)), START));
     }
 
     @ParameterizedTest
@@ -56,6 +59,7 @@ class StStatementsTest implements StNames {
             b := NOT 1; IF NOT 1 OR b OR NOT 1 THEN n := 1; END_IF; IF NOT 1 THEN n := 2; END_IF | 0
             w := 16#FF00; IF w = NOT 16#FF THEN n := TO_INT(WORD#7 AND NOT 1); END_IF    | 6
             f[3] := f[1] + 1.0; long[999] := 1; n := 1;                                  | 1
+            r := s.x / r; m[2, 1] := s.part[9] / 2; s := INT_AS_STRING(n); n := TIME_IN_S_TO_DINT(T#3s);   | 3
             WHILE n < 5 DO n := n + 2; END_WHILE; RETURN; n := 0;                        | 6
             REPEAT n := n + 1; UNTIL TRUE END_REPEAT;                                    | 1
             a := [1, 2(7)]; c := a; a[3] := 0; n := c[1] + c[3] + a[3];                  | 8
@@ -77,6 +81,13 @@ class StStatementsTest implements StNames {
             r := f[4];                   | BAD_INDEX
             long[1000] := 1;             | BAD_INDEX
             r := f[1 / i];               | DIVISION_BY_ZERO
+            m[0, i] := 1;                | BAD_INDEX
+            n := m[2][3];                | BAD_INDEX
+            b := i > 0 AND a[i] > 0;     | BAD_INDEX
+            b := i = 0 OR 1 / i > 0;     | DIVISION_BY_ZERO
+            n := SEL(b, 0, 1 MOD i);     | DIVISION_BY_ZERO
+            n := s.count / i;            | DIVISION_BY_ZERO
+            n := MUX(0, 0, a[i]);        | BAD_INDEX
             WHILE TRUE DO ; END_WHILE;   | ENDLESS_REACTION
             FOR u := 0 TO 255 DO END_FOR | ENDLESS_REACTION
             """)
@@ -91,6 +102,10 @@ class StStatementsTest implements StNames {
             b := r > 1; IF b THEN END_IF | a branch depends on a value of type REAL
             n := 1 / REAL_TO_INT(r);     | a division depends on a value of type REAL
             IF T#1s / 3 > d THEN END_IF  | no whole number of milliseconds
+            r := s.part[i];              | a computed index within S
+            r := m[0, 1][i];             | a computed index within M
+            n := 1 / STRING_AS_INT(s);   | a division depends on a value of type STRING
+            n := 1 / TRUNC(r);           | a division depends on a value of type TRUNCATED REAL
             n := mine(1);                | a call of MINE
             n := raw_to_int(w);          | a call of RAW_TO_INT
             n := BCD_TO_INT(w);          | a call of BCD_TO_INT

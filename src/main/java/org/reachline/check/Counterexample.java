@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import org.reachline.model.ReactionNames;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
@@ -73,11 +74,8 @@ public record Counterexample(
                 case Move.Fire(long delay, List<Integer> step) -> {
                     List<Transition> transitions =
                             model.configurations().get(configuration).transitions();
-                    String[] names = new String[step.size()];
-                    Arrays.setAll(
-                            names, index -> transitions.get(step.get(index)).name());
-                    Arrays.sort(names);
-                    yield new Entry(delay, List.of(names), null);
+                    List<String> names = step.stream().map(index -> transitions.get(index).name()).toList();
+                    yield new Entry(delay, ReactionNames.listed(names), null);
                 }
                 case Move.Reconfigure(long delay, int index) ->
                     new Entry(delay, null, model.switches().get(index).name());

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "diagram", description = "Draw a configuration's wiring or a module's net, as a file for Graphviz.")
 final class DiagramCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "MODEL", description = "A .tnces or .pnml file.")
+    @Parameters(paramLabel = "MODEL", description = "A .tnces, .pnml or IEC 61499 file.")
     private Path modelFile;
 
     @Option(

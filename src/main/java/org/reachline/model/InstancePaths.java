@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 public final class InstancePaths {
     private InstancePaths() {}
 
-    /** Whether a path is the name itself, lies inside that instance, or is an element of that array, as {@code oven[2].door} is of {@code oven}. */
+    /** Whether a path is the name itself, lies inside that instance, or is an element of that array, as {@code oven[2].door} is of {@code oven}. A controller's reaction follows its path after a colon. */
     public static boolean covers(String name, String path) {
         return path.startsWith(name)
-                && (path.length() == name.length() || ".[".indexOf(path.charAt(name.length())) >= 0);
+                && (path.length() == name.length() || ".[:".indexOf(path.charAt(name.length())) >= 0);
     }
 
     /** Returns a name as the model spells it: in NFC, and without blanks between its indices. */

@@ -7,10 +7,13 @@ import java.util.regex.Pattern;
 
 /**
  * The names in a module that was made from function blocks, and how reports show them. The transition of a reaction has its story
- * in its name, as in {@code ctl.~7 REQ: Idle -> Run}, so a stored trace can be told without its model. An auxiliary place or
+ * in its name, as in {@code ctl.~7 REQ: Idle -> Run}. A trace lists it as {@code ctl: REQ: Idle -> Run}, which in one state means one reaction. An auxiliary place or
  * transition has only the number. No name in a model's text has a tilde.
  */
 public final class ReactionNames {
+    /** The auxiliary place that lets all parts of a controller react. */
+    public static final String READY = "~0";
+
     private static final Pattern GENERATED =
             Pattern.compile("(?<instance>[^~]+)\\.~\\d+(?: (?<story>.*))?", Pattern.DOTALL);
     private static final Pattern ECC_TRANSITION = Pattern.compile("([^~]+)\\.ECC\\.([^.]+)->([^.]+)");
@@ -92,6 +95,39 @@ public final class ReactionNames {
         List<String> shown = shown(fired);
         return (shown.isEmpty() ? fired : shown)
                 .stream().map(ReactionNames::spelled).toList();
+    }
+
+    /** Returns the sorted names under which a trace or an export lists a step's transitions. */
+    public static List<String> listed(List<String> fired) {
+        List<String> names = fired.stream().anyMatch(ReactionNames::isGenerated) ? spelled(fired) : fired;
+        return names.stream().sorted().toList();
+    }
+
+    /** Returns the story in a {@link #listed} name, if it has one. */
+    public static Optional<Told> toldInList(String name) {
+        int colon = name.indexOf(": ");
+        return colon < 0 ? Optional.empty() : Optional.of(new Told(name.substring(0, colon), name.substring(colon + 2)));
+    }
+
+    /** Returns the path of the event or timer that sets a reaction off, such as {@code ctl.REQ}. */
+    public static Optional<String> cause(String name) {
+        return told(name).map(told -> told.instance() + "." + told.story().replaceFirst("(?s)[ :].*", ""));
+    }
+
+    /** Returns the ECC state that a transition of a module marks the entry of, as {@code door.ECC.Open}. */
+    public static Optional<String> enteredState(String localName) {
+        return Optional.of(localName).filter(name -> ECC_ENTRY.matcher("module." + name).matches())
+                .map(name -> name.replace("ECC.enters.", "ECC."));
+    }
+
+    /** Returns the source and target of the ECC transition that a transition of a module marks, or else nothing. */
+    public static List<String> joinedStates(String localName) {
+        Matcher parts = ECC_TRANSITION.matcher("module." + localName);
+        if (!parts.matches()) {
+            return List.of();
+        }
+        String chart = (parts.group(1) + ".ECC.").substring("module.".length());
+        return List.of(chart + parts.group(2), chart + parts.group(3).replaceFirst("_+$", ""));
     }
 
     /** Says what it means that a transition never fires, if that marks a part of an ECC. */

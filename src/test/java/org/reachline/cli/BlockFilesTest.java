@@ -48,6 +48,23 @@ class BlockFilesTest {
     }
 
     @Test
+    void aFolderStandsForTheBlocksThatNothingInItUses() throws IOException {
+        Path models = folder.resolve("models");
+        new BlockXml("Relay").in("I").on("I", "").write(models, "fbt");
+        new BlockXml("Spare").in("I").on("I", "").write(models.resolve("lib"), "fbt");
+        new BlockXml("Top").in("GO").block("a", "Relay").wire("Event", "GO a.I").write(models, "sub");
+
+        assertThat(commands.check(0, models)).contains("Top.sub: ok", "Spare.fbt: ok", "left out 1 library file");
+        assertThat(commands.check(0, models, "--library", models.resolve("lib")))
+                .contains("Top.sub: ok", "left out 2 library files");
+
+        Files.writeString(
+                models.resolve("Line.sys"),
+                "<System Name='Line'><Application Name='A'><SubAppNetwork><FB Name='a' Type='Relay'/></SubAppNetwork></Application></System>");
+        assertThat(commands.check(0, models)).contains("Line.sys: ok", "left out 3 library files");
+    }
+
+    @Test
     void aTypeThatCouldBeTwoDifferentFilesIsRefused() throws IOException {
         Path top = top().write(project, "fbt");
         setter("1").write(project.resolve("a"), "fbt");

@@ -117,6 +117,29 @@ class BlockFindingsTest {
     }
 
     @Test
+    void independentBlocksAreCountedOneByOneAndAFaultInOneStopsAll() throws IOException {
+        new BlockXml("Toggle")
+                .in("INIT", "CLK")
+                .vars("Input", "N INT 1")
+                .vars("Output", "Q INT")
+                .on("INIT", "Q := 1;")
+                .on("CLK", "Q := (3 - Q) / N;")
+                .write(folder, "fbt");
+        BlockXml top = new BlockXml("Top").in("INIT");
+        for (int number = 0; number < 30; number++) {
+            top.in("E" + number)
+                    .block("t" + number, "Toggle")
+                    .wire("Event", "INIT t%s.INIT".formatted(number), "E%1$s t%1$s.CLK".formatted(number));
+        }
+
+        assertThat(commands.check(0, top.write(folder, "fbt"))).contains("1,073,741,825 states");
+
+        top.in("BAD").block("bad", "Toggle", "N=0").wire("Event", "BAD bad.CLK");
+        assertThat(commands.holds("AG (Top.fault.division_by_zero and Top.t0.Q == 1 implies AG Top.t0.Q == 1) and EF Top.fault.division_by_zero", top.write(folder, "fbt")))
+                .isTrue();
+    }
+
+    @Test
     void aTriggerIsTheOnlyEventFromOutside() throws IOException {
         Path block = new BlockXml("Top")
                 .in("A", "B")

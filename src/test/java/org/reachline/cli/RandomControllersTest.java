@@ -1,5 +1,14 @@
 package org.reachline.cli;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import org.reachline.model.language.iec.network.Block;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSet;
@@ -47,16 +56,17 @@ class RandomControllersTest implements TypeFiles {
     @TempDir
     Path folder;
 
-    @Test
-    void theNetReachesJustTheValuesThatTheBlocksDo() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNetReachesJustTheValuesThatTheBlocksDo(boolean timed) throws IOException {
         List<Integer> sizes = new ArrayList<>();
         for (int seed = 0; seed < 60; seed++) {
             Random random = new Random(seed);
-            Path top = write(random);
+            Path top = (timed ? withTimers(blocks(random), random) : withoutTimers(blocks(random), random)).write(folder, "fbt");
             Controller controller = Controller.of(read(top), this, BlockOptions.NONE);
             List<Cell> watched = controller.blocks().stream()
-                    .skip(1)
-                    .flatMap(block -> block.variables.values().stream())
+                    .filter(block -> block.ecc != null)
+.flatMap(block -> block.variables.values().stream())
                     .map(variable -> variable.cells().getFirst())
                     .filter(cell -> random.nextBoolean() || cell.name.equals("b1.OUT"))
                     .toList();
@@ -71,9 +81,8 @@ class RandomControllersTest implements TypeFiles {
     }
 
     /** Events only go from a block to a later one, and every cycle of an ECC needs an event, so each reaction ends. */
-    private Path write(Random random) throws IOException {
-        BlockXml top =
-                new BlockXml("Top").in("GO X", "POKE").vars("Input", "X BOOL").wire("Event", "GO b0.A", "POKE b0.B");
+    private BlockXml blocks(Random random) throws IOException {
+        BlockXml top = new BlockXml("Top");
         for (int number = 0; number < BLOCKS; number++) {
             BlockXml type = new BlockXml("T" + number)
                     .in("A IN", "B")
@@ -97,9 +106,28 @@ class RandomControllersTest implements TypeFiles {
             var _ = type.write(folder, "fbt");
             top.block("b" + number, "T" + number);
         }
-        return top.wire("Event", "b0.O b1.A", pick(random, List.of("b0.P b1.B", "POKE b1.B", "b0.P b1.A")))
-                .wire("Data", pick(random, List.of("X b0.IN", "b1.OUT b0.IN")), "b0.OUT b1.IN")
-                .write(folder, "fbt");
+        return top;
+    }
+
+    private static BlockXml withoutTimers(BlockXml top, Random random) {
+        return top.in("GO X", "POKE").vars("Input", "X BOOL").wire("Event", "GO b0.A", "POKE b0.B").wire("Event", "b0.O b1.A", pick(random, List.of("b0.P b1.B", "POKE b1.B", "b0.P b1.A")))
+                .wire("Data", pick(random, List.of("X b0.IN", "b1.OUT b0.IN")), "b0.OUT b1.IN");
+    }
+
+    /** Two cycles and a delay are often due together. In a third of the controllers, the blocks share only their start. */
+    private static BlockXml withTimers(BlockXml top, Random random) {
+        top.in("INIT")
+                .block("one", "E_CYCLE", "DT=T#%sms".formatted(1 + random.nextInt(3)))
+                .block("two", "E_CYCLE", "DT=T#%sms".formatted(2 + random.nextInt(3)))
+                .block("wait", pick(random, List.of("E_DELAY", "E_RDELAY")), "DT=T#%sms".formatted(1 + random.nextInt(4)))
+                .wire("Event", "INIT one.START", "INIT two.START", "INIT b1.A", "one.EO b0.A", "two.EO b1.A")
+                .wire("Event", "b0.O wait.START", "b0.P wait.STOP", "wait.EO b0.B");
+        if (random.nextBoolean()) {
+            top.in("POKE").wire("Event", pick(random, List.of("POKE b1.B", "POKE two.STOP")));
+        }
+        return random.nextInt(3) == 0
+                ? top
+                : top.wire("Event", pick(random, List.of("wait.EO b1.B", "b0.P b1.B"))).wire("Data", "b0.OUT b1.IN", "b1.OUT b0.IN");
     }
 
     private static String assignment(Random random) {
@@ -120,33 +148,54 @@ class RandomControllersTest implements TypeFiles {
         return choices.get(random.nextInt(choices.size()));
     }
 
+    /** The cells that differ from their initial values, and the milliseconds that each running timer has left. */
+    private record Moment(Map<Cell, StValue> cells, Map<Block, Long> left) {}
+
     private static Set<List<Long>> viewsOfRuns(Controller controller, List<Cell> watched) {
-        Iterable<Map<Cell, StValue>> states = Traverser.<Map<Cell, StValue>>forGraph(state -> {
-                    List<Map<Cell, StValue>> next = new ArrayList<>();
-                    for (Event event : controller.boundary().eventsIn.keySet()) {
-                        next.add(after(controller, state, event, StValue.ZERO));
-                        next.add(after(controller, state, event, StValue.ONE));
-                    }
-                    return next;
-                })
-                .breadthFirst(Map.<Cell, StValue>of());
-        return ImmutableSet.copyOf(states).stream()
-                .map(state -> watched.stream()
-                        .map(cell -> ((StValue.Known) state.getOrDefault(cell, cell.initial)).number())
+        Moment unstarted = new Moment(Map.of(), Map.of());
+        Moment started = after(controller, unstarted, StValue.ZERO, run -> controller.boundary().atStart.forEach(run::receive));
+        Iterable<Moment> moments = Traverser.<Moment>forGraph(moment -> successors(controller, moment)).breadthFirst(started);
+        return Stream.concat(Stream.of(unstarted), Streams.stream(moments))
+                .map(moment -> watched.stream()
+                        .map(cell -> ((StValue.Known) moment.cells().getOrDefault(cell, cell.initial)).number())
                         .toList())
                 .collect(Collectors.toSet());
     }
 
-    private static Map<Cell, StValue> after(
-            Controller controller, Map<Cell, StValue> state, Event event, StValue input) {
-        CellStore store = new CellStore(cell -> cell.isChosen() ? input : state.getOrDefault(cell, cell.initial));
-        Reaction reaction = new Reaction(store, controller.boundary(), _ -> {});
-        reaction.receive(event);
-        reaction.finish();
-        Map<Cell, StValue> next = new HashMap<>(state);
-        store.writes.forEach((cell, value) -> next.put(cell, store.look(value)));
-        next.entrySet().removeIf(entry -> entry.getValue().equals(entry.getKey().initial));
+    /** Any event may come, and any timers that are due may be queued in any order. A millisecond passes only if none is due. */
+    private static List<Moment> successors(Controller controller, Moment moment) {
+        List<Moment> next = new ArrayList<>();
+        for (Event event : controller.boundary().eventsIn.keySet()) {
+            next.add(after(controller, moment, StValue.ZERO, run -> run.receive(event)));
+            next.add(after(controller, moment, StValue.ONE, run -> run.receive(event)));
+        }
+        Set<Block> due = Maps.filterValues(moment.left(), left -> left == 0).keySet();
+        if (due.isEmpty()) {
+            next.add(new Moment(moment.cells(), Map.copyOf(Maps.transformValues(moment.left(), left -> left - 1))));
+        }
+        for (Set<Block> some : Sets.powerSet(due)) {
+            for (List<Block> order : Collections2.permutations(some)) {
+                next.add(after(controller, moment, StValue.ZERO, run -> order.forEach(run::expire)));
+            }
+        }
         return next;
+    }
+
+    private static Moment after(Controller controller, Moment moment, StValue input, Consumer<Reaction> cause) {
+        CellStore store = new CellStore(cell -> cell.isChosen() ? input : moment.cells().getOrDefault(cell, cell.initial));
+        Reaction reaction = new Reaction(store, controller.boundary(), _ -> {});
+        cause.accept(reaction);
+        reaction.finish();
+        Map<Cell, StValue> cells = new HashMap<>(moment.cells());
+        store.writes.forEach((cell, value) -> cells.put(cell, store.look(value)));
+        cells.entrySet().removeIf(entry -> entry.getValue().equals(entry.getKey().initial));
+        Map<Block, Long> left = new HashMap<>(moment.left());
+        for (Block block : controller.blocks()) {
+            if (block.timer != null && store.writes.get(block.timer) instanceof StValue.Known(long millis)) {
+                left.compute(block, (_, _) -> millis == 0 ? null : millis);
+            }
+        }
+        return new Moment(cells, left);
     }
 
     private static Set<List<Long>> viewsOfNet(Path top, List<Cell> watched) {

@@ -1,5 +1,6 @@
 package org.reachline.check.report;
 
+import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -102,11 +103,28 @@ public final class Playback {
                 _ -> indexes(configuration(state).transitions().stream()
                         .map(Transition::name)
                         .toList()));
-        if (entry.switchName() != null || !indexes.keySet().containsAll(entry.fire())) {
+        if (entry.switchName() != null) {
             return Optional.empty();
+        }
+        if (!indexes.keySet().containsAll(entry.fire())) {
+            return reaction(entry, state);
         }
         return Optional.of(new Move.Fire(
                 entry.delay(), entry.fire().stream().map(indexes::get).sorted().toList()));
+    }
+
+    /** A controller's reaction is listed by its story alone, so the step is sought that has just these names. */
+    private Optional<Move> reaction(Counterexample.Entry entry, State state) {
+        List<String> names = entry.names().stream().sorted().toList();
+        if (names.stream().allMatch(name -> ReactionNames.toldInList(name).isEmpty())) {
+            return Optional.empty();
+        }
+        List<Transition> transitions = configuration(state).transitions();
+        return interpreter.stepAfter(
+                state,
+                entry.delay(),
+                starter -> names.contains(ReactionNames.spelled(transitions.get(starter).name())),
+                step -> Counterexample.Entry.of(model, state.configuration(), step).names().equals(names));
     }
 
     private @Nullable String disproof(Counterexample claim, State end) {

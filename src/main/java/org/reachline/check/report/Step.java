@@ -49,7 +49,7 @@ public record Step(
         }
         return entry.fire() == null
                 ? "switch " + entry.switchName()
-                : String.join(", ", ReactionNames.spelled(entry.fire()));
+                : String.join(", ", entry.fire());
     }
 
     private static Map<String, Integer> marked(Model model, State state) {

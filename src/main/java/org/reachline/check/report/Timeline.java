@@ -110,7 +110,7 @@ public final class Timeline {
             activity.apply(name).tokens().put(name.local(), change.after());
         }
         if (step.entry() != null && step.entry().fire() != null) {
-            ReactionNames.shown(step.entry().fire()).stream()
+            step.entry().fire().stream()
                     .map(owners::split)
                     .forEach(name -> activity.apply(name).fired().add(name.local()));
         }
@@ -127,14 +127,14 @@ public final class Timeline {
         record Name(String module, String local) {}
 
         Name split(String name) {
-            Optional<ReactionNames.Told> told = ReactionNames.told(name);
-            if (told.isPresent()) {
-                return new Name(told.get().instance(), told.get().story());
-            }
             Instance first = model.configurations().stream()
                     .flatMap(configuration -> configuration.instances().stream())
                     .findFirst()
                     .orElseThrow();
+            Optional<ReactionNames.Told> told = ReactionNames.toldInList(name);
+            if (told.isPresent() && !first.path().isEmpty()) {
+                return new Name(told.get().instance(), told.get().story());
+            }
             int dot = name.lastIndexOf('.');
             return first.path().isEmpty() || dot < 0
                     ? new Name(first.module(), name)

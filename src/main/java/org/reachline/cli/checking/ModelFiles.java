@@ -32,7 +32,8 @@ import org.reachline.platform.memory.JobBudget;
 /**
  * Turns a command's arguments into the models to check. A folder stands for the model files below it, in the order of
  * their paths. Library files are left out: those in a folder that neither declare nor need a configuration, and those that another of
- * the files imports and that are no model on their own.
+ * the files imports and that are no model on their own. A folder's function blocks are left out if a model uses them, or a
+ * library or a system's project holds them.
  */
 public final class ModelFiles {
     private record Candidate(Path file, boolean inFolder) {}
@@ -44,14 +45,17 @@ public final class ModelFiles {
     private ModelFiles() {}
 
     /** Says on {@code err} what it leaves out. */
-    public static List<Path> of(List<Path> arguments, ConstantValues constants, PrintWriter err) throws IOException {
+    public static List<Path> of(List<Path> arguments, ConstantValues constants, List<Path> libraries, PrintWriter err) throws IOException {
         List<Candidate> candidates = new ArrayList<>();
+        List<Path> leftOut = new ArrayList<>();
         for (Path argument : arguments) {
             if (Files.isDirectory(argument)) {
                 ModelFolder folder = new ModelFolder(argument);
                 List<Path> files = folder.models();
-                checkArgument(!files.isEmpty(), "%s holds no .tnces or .pnml file", argument);
-                files.forEach(file -> candidates.add(new Candidate(file, true)));
+                checkArgument(!files.isEmpty(), "%s holds no .tnces, .pnml or IEC 61499 file", argument);
+                Set<Path> types = folder.blockTypes(libraries);
+                files.stream().filter(types::contains).forEach(leftOut::add);
+                files.stream().filter(file -> !types.contains(file)).forEach(file -> candidates.add(new Candidate(file, true)));
                 note(err, folder.brokenLinks(), "broken link");
                 note(err, folder.repeatedFolders(), "repeated folder");
                 note(err, folder.otherFiles(), "other file");
@@ -60,8 +64,7 @@ public final class ModelFiles {
             }
         }
         List<Inspection> inspections =
-                candidates.size() > 1 || candidates.getFirst().inFolder()
-                        ? inspect(candidates)
+                candidates.size() != 1 || candidates.getFirst().inFolder() ? inspect(candidates, libraries)
                         : List.of(Inspection.NONE);
         // Only a file that is itself checked can stand for its imports, so no fault is lost among files that import
         // each other.
@@ -76,12 +79,12 @@ public final class ModelFiles {
             }
         }
         List<Path> models = new ArrayList<>();
-        List<Path> leftOut = new ArrayList<>();
         Set<Path> fragments = new LinkedHashSet<>();
         Set<Path> read = new HashSet<>();
         for (int index = 0; index < candidates.size(); index++) {
             Path file = candidates.get(index).file();
-            if (inspections.get(index).library() || (covered.contains(absolute(file)) && !isModel(file, constants))) {
+            boolean isType = candidates.get(index).inFolder() && ModelFolder.isBlock(file);
+            if (inspections.get(index).library() || (covered.contains(absolute(file)) && (isType || !isModel(file, constants, libraries)))) {
                 leftOut.add(file);
             } else {
                 models.add(file);
@@ -115,17 +118,17 @@ public final class ModelFiles {
         return Wording.some(files.stream().map(Path::toString).toList());
     }
 
-    private static List<Inspection> inspect(List<Candidate> candidates) {
+    private static List<Inspection> inspect(List<Candidate> candidates, List<Path> libraries) {
         Interner<Path> paths = Interners.newStrongInterner();
         try (ExecutorService readers = ThreadPools.queueing("sort-", ModelsAtOnce.onAllCores())) {
             List<CompletableFuture<Inspection>> inspections = candidates.stream()
-                    .map(candidate -> CompletableFuture.supplyAsync(() -> inspect(candidate, paths), readers))
+                    .map(candidate -> CompletableFuture.supplyAsync(() -> inspect(candidate, libraries, paths), readers))
                     .toList();
             return inspections.stream().map(CompletableFuture::join).toList();
         }
     }
 
-    private static Inspection inspect(Candidate candidate, Interner<Path> paths) {
+    private static Inspection inspect(Candidate candidate, List<Path> libraries, Interner<Path> paths) {
         // A pipe can be read only once.
         if (!Files.isRegularFile(candidate.file())) {
             return Inspection.NONE;
@@ -135,7 +138,7 @@ public final class ModelFiles {
             if (ModelReader.looksLikeNet(candidate.file())) {
                 return Inspection.NONE;
             }
-            Sources sources = Sources.collectUpToFault(candidate.file());
+            Sources sources = Sources.collectUpToFault(candidate.file(), libraries);
             sources.files().keySet().stream()
                     .filter(name -> !name.equals(sources.main()))
                     .forEach(name -> imports.add(paths.intern(absolute(Path.of(name)))));
@@ -148,11 +151,11 @@ public final class ModelFiles {
     }
 
     /** A file that only the command's constants make invalid is still a model, and gets a result that says so. */
-    private static boolean isModel(Path file, ConstantValues constants) {
-        return isValid(() -> Sources.collect(file))
+    private static boolean isModel(Path file, ConstantValues constants, List<Path> libraries) {
+        return isValid(() -> Sources.collect(file, libraries))
                 || (!constants.values().isEmpty()
                         && isValid(() -> {
-                            Sources model = Sources.collect(file);
+                            Sources model = Sources.collect(file, libraries);
                             return OldModel.withKnownConstants(model, constants.valuesFor(model));
                         }));
     }

@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import java.util.stream.Collectors;
+import java.util.Locale;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,7 +23,10 @@ import org.reachline.model.language.ModelReader;
  */
 final class ModelFolder {
     static final Pattern MODEL_NAME =
-            Pattern.compile(".*\\.(tnces|pnml)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+            Pattern.compile(".*\\.(tnces|pnml|fbt|sub|sys)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern BLOCK_NAME =
+            Pattern.compile(".*\\.(fbt|sub|sys)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
     private final List<Path> models = new ArrayList<>();
     private final List<Path> otherFiles = new ArrayList<>();
@@ -32,7 +37,10 @@ final class ModelFolder {
     /** Links wait for the real folders, so that a folder goes by its own name if it has one here. */
     private final Queue<Path> linkedFolders = new ArrayDeque<>();
 
+    private final Path root;
+
     ModelFolder(Path folder) throws IOException {
+        root = folder;
         search(folder);
         while (!linkedFolders.isEmpty()) {
             search(linkedFolders.remove());
@@ -44,6 +52,34 @@ final class ModelFolder {
         return models.stream()
                 .sorted(Comparators.lexicographical(Comparator.<Path>naturalOrder()))
                 .toList();
+    }
+
+    /** Whether a file is named like one of IEC 61499. */
+    static boolean isBlock(Path file) {
+        return BLOCK_NAME.matcher(String.valueOf(file.getFileName())).matches();
+    }
+
+    /**
+     * Returns the types of function blocks among the models that are there to be used: those in a library, and those of a project
+     * with a system. A library that holds the whole folder does not count.
+     */
+    Set<Path> blockTypes(List<Path> libraries) {
+        List<Path> homes = Stream.concat(
+                        libraries.stream().filter(library -> !full(root).startsWith(full(library))),
+                        models.stream().filter(ModelFolder::isSystem).map(system -> system.resolveSibling(".")))
+                .map(ModelFolder::full)
+                .toList();
+        return models.stream()
+                .filter(file -> isBlock(file) && !isSystem(file) && homes.stream().anyMatch(full(file)::startsWith))
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isSystem(Path file) {
+        return file.toString().toLowerCase(Locale.ROOT).endsWith(".sys");
+    }
+
+    private static Path full(Path path) {
+        return path.toAbsolutePath().normalize();
     }
 
     List<Path> otherFiles() {

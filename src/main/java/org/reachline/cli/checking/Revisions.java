@@ -127,9 +127,9 @@ public final class Revisions {
     public List<Path> files(PrintWriter err) throws IOException {
         // A malformed value is told once, and not for each model.
         var _ = constants.values();
-        var _ = blocks.libraries();
+        
         var _ = Questions.NONE.confinedTo(only);
-        return ModelFiles.of(models, constants, err);
+        return ModelFiles.of(models, constants, blocks.libraries(), err);
     }
 
     /** Throws {@link ModelException} if the old model is invalid, since no revision could be compared with it. */

@@ -1,5 +1,6 @@
 package org.reachline.cli.simulation;
 
+import org.reachline.model.ReactionNames;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -66,27 +67,32 @@ record MoveRequest(
         return atItsMoment(open);
     }
 
-    /** The step that has just these transitions comes before those that have more. */
+    /** The step that has just these transitions comes before those that have more. A controller's reaction goes by its cause. */
     Move stepByNames() {
         SimulatedRun run = view.run();
         List<String> all = Lists.transform(run.configuration().transitions(), Transition::name);
-        for (String name : names) {
+        List<String> wanted = names.stream().filter(name -> !all.contains(name)).toList();
+        List<String> causes = all.stream().flatMap(name -> ReactionNames.cause(name).stream()).toList();
+        for (String name : wanted) {
             checkArgument(
-                    all.contains(name),
+                    causes.contains(name),
                     "%s has no transition '%s'%s",
                     run.configuration().name(),
                     name,
-                    Spelling.suggestion(name, all));
+                    Spelling.suggestion(
+                            name,
+                            Stream.concat(causes.stream(), all.stream().filter(own -> !ReactionNames.isGenerated(own))).distinct().toList()));
         }
         List<Integer> step =
-                names.stream().map(all::indexOf).distinct().sorted().toList();
+                names.stream().filter(all::contains).map(all::indexOf).distinct().sorted().toList();
         Move exact = new Move.Fire(LATEST.equals(after) || after == null ? 0 : units(after), step);
-        if (!LATEST.equals(after) && run.canTake(exact)) {
+        if (wanted.isEmpty() && !LATEST.equals(after) && run.canTake(exact)) {
             return exact;
         }
         List<Choice> matching = run.choices(SimulationView.MOST_CHOICES).stream()
                 .filter(choice ->
-                        choice.earliest() instanceof Move.Fire(long _, List<Integer> fired) && fired.containsAll(step))
+                        choice.earliest() instanceof Move.Fire(long _, List<Integer> fired) && fired.containsAll(step)
+                        && fired.stream().flatMap(index -> ReactionNames.cause(all.get(index)).stream()).toList().containsAll(wanted))
                 .toList();
         checkArgument(
                 !matching.isEmpty(),

@@ -47,7 +47,7 @@ public final class SimulateCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Parameters(paramLabel = "MODEL", description = "A .tnces or .pnml file.")
+    @Parameters(paramLabel = "MODEL", description = "A .tnces, .pnml or IEC 61499 file.")
     private Path modelFile;
 
     @Option(

@@ -94,7 +94,7 @@ record SimulationView(SimulatedRun run, PrintWriter out) {
                                 model.configurations()
                                         .get(model.switches().get(index).target())
                                         .name())
-                : String.join(", ", ReactionNames.spelled(entry(choice).names()));
+                : String.join(", ", entry(choice).names());
     }
 
     Counterexample.Entry entry(Choice choice) {

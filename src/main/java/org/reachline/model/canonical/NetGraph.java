@@ -1,5 +1,6 @@
 package org.reachline.model.canonical;
 
+import org.reachline.model.ControllerParts;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +27,7 @@ final class NetGraph {
     private final int[] places;
     private final int[] transitions;
     private final int[] invariants;
+    private final List<Instance> outermost;
     private final IdentityHashMap<Instance, Integer> instances = new IdentityHashMap<>();
 
     NetGraph(LabelledGraph graph, Configuration configuration, boolean entry) {
@@ -47,7 +49,8 @@ final class NetGraph {
             invariants[index] = addPart(root, Role.INVARIANT.hash());
             addFormula(invariants[index], configuration.invariants().get(index).formula());
         }
-        addInstances(root, configuration.instances());
+        outermost = ControllerParts.instancesOf(configuration);
+        addInstances(root, outermost);
     }
 
     int root() {
@@ -78,7 +81,7 @@ final class NetGraph {
 
     NetOrder order(int[] ranks) {
         List<Instance> ordered = new ArrayList<>();
-        listByRank(configuration.instances(), ranks, ordered);
+        listByRank(outermost, ranks, ordered);
         int[] placeOrder = byRank(ordered, Instance::places, places, ranks);
         int[] transitionOrder = byRank(ordered, Instance::transitions, transitions, ranks);
         checkArgument(

@@ -190,6 +190,18 @@ public final class Interpreter {
         return found.stream().findFirst();
     }
 
+    /** Returns the first step after just this wait that a test accepts, among those that some transitions start. */
+    public Optional<Move> stepAfter(State state, long delay, IntPredicate mayStart, Predicate<Move> wanted) {
+        List<Move> found = new ArrayList<>();
+        anyStep(
+                state,
+                mayStart,
+                wait -> wait <= delay ? delay : Window.NEVER,
+                lastMoment(state),
+                edge -> wanted.test(edge.move()) && found.add(edge.move()));
+        return found.stream().findFirst();
+    }
+
     /** After a step, the tokens that it has put are still there. */
     private boolean mayLeadTo(int transition, State target) {
         return net(target).transition(transition).puts().stream()

@@ -1,5 +1,6 @@
 package org.reachline.states.numbered;
 
+import org.reachline.model.ReactionNames;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
@@ -81,11 +82,11 @@ final class MoveTarget {
                 reset.set(put.place());
             }
         }
-        Collections.sort(names);
+        
         return new MoveTarget(
                 graph,
                 configuration,
-                new EdgeAction(names, null),
+                new EdgeAction(ReactionNames.listed(names), null),
                 (source, target) -> {
                     for (int word = 0; word < change.length; word++) {
                         target[word] = source[word] + change[word];

@@ -1,5 +1,7 @@
 package org.reachline.check.export.parquet;
 
+import org.reachline.model.SpreadVariable;
+import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +34,7 @@ final class StateColumns {
     final Model model;
     final MessageType schema;
 
-    /** By configuration and place. */
+    /** By configuration and place, with {@link #NONE} for a controller's auxiliary place. */
     final int[][] tokenColumns;
 
     /** Likewise, with {@link #NONE} for a place that has no clock. */
@@ -49,8 +51,9 @@ final class StateColumns {
         tokenColumns = new int[nets.size()][];
         clockColumns = new int[nets.size()][];
         for (int index = 0; index < nets.size(); index++) {
-            tokenColumns[index] = nets.get(index).places().stream()
-                    .mapToInt(place -> places.computeIfAbsent(place.name(), _ -> FIRST_OF_PLACES + places.size()))
+            Configuration net = nets.get(index);
+            tokenColumns[index] = IntStream.range(0, net.places().size())
+                    .map(place -> isAuxiliary(place, net) ? NONE : places.computeIfAbsent(net.places().get(place).name(), _ -> FIRST_OF_PLACES + places.size()))
                     .toArray();
         }
         for (int index = 0; index < nets.size(); index++) {
@@ -72,6 +75,11 @@ final class StateColumns {
         group("marking", PrimitiveTypeName.INT32, places.keySet()).ifPresent(fields::add);
         group("clocks", PrimitiveTypeName.INT64, timed.keySet()).ifPresent(fields::add);
         schema = new MessageType("states", fields);
+    }
+
+    private static boolean isAuxiliary(int place, Configuration net) {
+        return !net.instances().getFirst().path().isEmpty()
+                && (ReactionNames.isGenerated(net.places().get(place).name()) || !SpreadVariable.at(place, net).values().isEmpty());
     }
 
     /** DuckDB and Spark ignore case. If one twin kept its name, they would give its column for the name of the other too. */

@@ -51,7 +51,9 @@ final class StateRows {
         IntList changed = states.changedPlaces();
         for (int index = 0; index < changed.size(); index++) {
             int place = changed.getInt(index);
-            set(tokenColumns[place], states.tokens(place));
+            if (tokenColumns[place] != StateColumns.NONE) {
+ set(tokenColumns[place], states.tokens(place));
+}
             if (clockColumns[place] != StateColumns.NONE && states.tokens(place) == 0) {
                 set(clockColumns[place], 0);
             }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.expansion;
 
+import org.reachline.model.language.diagnostic.ModelException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -75,9 +76,18 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
 
     @Override
     public Index index(Operand number) {
-        return number instanceof Reference name
+        Index index = number instanceof Reference name
                 ? variable(name.text()).orElseGet(() -> site.valueOf(name.first()))
                 : Index.of(number(number));
+        if (site.model.unit() != null && number.terms().anyMatch(this::isTime)) {
+            throw new ModelException(number.location(), "this is a time, but an index is a plain number");
+        }
+        return index;
+    }
+
+    private boolean isTime(Operand term) {
+        return !(term instanceof Reference name && (variable(name.text()).isPresent() || site.hasParameter(name.first())))
+                && site.model.constants.isTime(term);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.reachline.model.language.expansion;
 
+import org.reachline.model.language.syntax.Reference;
+import org.reachline.model.language.syntax.Operand;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +21,9 @@ final class ConstantTable {
     private final Map<String, List<Statement.Constant>> byArray = new LinkedHashMap<>();
     private final Map<String, Map<String, Member.Assignment>> written = new HashMap<>();
 
+    /** Whether each constant that was asked about is a time. */
+    private final Map<String, Boolean> times = new HashMap<>();
+
     ConstantTable(ExpandedText model, Map<String, Integer> replaced) {
         this.model = model;
         this.replaced = replaced;
@@ -35,6 +40,18 @@ final class ConstantTable {
 
     Optional<Member.Assignment> find(Name name) {
         return Optional.ofNullable(elements(name.array()).get(name.text()));
+    }
+
+    /** Whether a term is a time, or a constant that is defined by one. */
+    boolean isTime(Operand term) {
+        if (!(term instanceof Reference name)) {
+            return term instanceof Numeral numeral && numeral.dimension() == Numeral.Dimension.TIME;
+        }
+        // The first entry ends a cycle of definitions.
+        if (times.putIfAbsent(name.text(), false) == null) {
+            times.put(name.text(), find(name.first()).stream().flatMap(constant -> constant.value().terms()).anyMatch(this::isTime));
+        }
+        return times.getOrDefault(name.text(), false);
     }
 
     /** Returns the names without indices. */

@@ -60,6 +60,10 @@ final class Site {
         return values.isEmpty() ? Index.of(numberOf(name)) : values.getFirst().index();
     }
 
+    boolean hasParameter(Name name) {
+ return parameters.containsKey(name.text());
+}
+
     int numberOf(Name name) {
         Index argument = parameters.get(name.text());
         if (argument != null) {

@@ -1,5 +1,6 @@
 package org.reachline.model.language.syntax;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -77,6 +78,13 @@ record ExpressionParser(Tokens tokens) {
         }
         Location sign = tokens.location();
         Formula.Relation relation = relation();
+        if (tokens.at("-") && tokens.following().kind() == SourceToken.Kind.NUMBER) {
+            // A controller's variable can be negative, but a sum cannot: x == -1 is x + 1 == 0.
+            tokens.take();
+            List<Template<List<Operand>>> both = new ArrayList<>(left);
+            both.add(term.get().map(List::of));
+            return scope -> new Expression.Comparison(sum(both, scope, sign), relation, sum(List.of(), scope, sign));
+        }
         List<Template<List<Operand>>> right = summands(term);
         return scope -> new Expression.Comparison(sum(left, scope, sign), relation, sum(right, scope, sign));
     }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.text;
 
+import org.reachline.model.ReactionNames;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
@@ -42,6 +43,9 @@ final class BlockDiagram {
                     Diagram.Shape.PORT,
                     List.of(input.name().text() + (input.required() ? " (required)" : "")));
         }
+        if (block.places.names().contains(ReactionNames.READY)) {
+            return ofController();
+        }
         for (Member.Place place : block.places.values()) {
             nodes.add(Diagram.place(place.name().text(), place.name().text(), text.number(place.tokens())));
         }
@@ -57,6 +61,20 @@ final class BlockDiagram {
         signals.asMap()
                 .forEach((link, lines) ->
                         arcs.add(new Diagram.Arrow(link.from(), link.to(), link.flow(), List.copyOf(lines))));
+        return new Diagram(block.name.text(), nodes, arcs);
+    }
+
+    /** The net that is made from function blocks would tell their author nothing, so it gives way to their ports and ECCs. */
+    private Diagram ofController() {
+        block.outputs.names().forEach(name -> nodes.add(new Diagram.Node("output " + name, Diagram.Shape.PORT, List.of(name))));
+        for (Member.Transition transition : block.transitions.values()) {
+            String name = transition.name().text();
+            ReactionNames.enteredState(name).ifPresent(state -> nodes.add(Diagram.place(state, state, "0")));
+            List<String> ends = ReactionNames.joinedStates(name);
+            if (!ends.isEmpty()) {
+                arcs.add(Diagram.arc(ends.getFirst(), ends.getLast(), "1", ""));
+            }
+        }
         return new Diagram(block.name.text(), nodes, arcs);
     }
 

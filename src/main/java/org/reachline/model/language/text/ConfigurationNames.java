@@ -1,5 +1,6 @@
 package org.reachline.model.language.text;
 
+import org.reachline.model.SpreadVariable;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
@@ -72,6 +73,12 @@ final class ConfigurationNames {
 
     Optional<Integer> place(Reference path) {
         return find(places.get(), "places", path);
+    }
+
+    Optional<SpreadVariable> spread(Reference path) {
+        return signals == null
+                ? Optional.empty()
+                : place(path).map(place -> SpreadVariable.at(place, net)).filter(variable -> !variable.values().isEmpty());
     }
 
     Optional<Integer> transition(Reference path) {

@@ -191,7 +191,7 @@ public final class PropertyResolver implements PropertyNames {
             }
         });
         return new StateFormula.Marking(meanings.stream()
-                .map(own -> Formulas.flatten(test, operands -> sum(operands, own), own::condition))
+                .map(own -> Formulas.flatten(test, operands -> sum(operands, own), own::condition, own::spread))
                 .toList());
     }
 

@@ -51,14 +51,13 @@ final class UnitsTest {
     }
 
     @Test
-    @KnownIssue(because = "an index is evaluated without its unit", failsWith = "[a time as an index]")
+    
     void aTimeIsNoIndex() {
-        assertThat(
-                        catchThrowable(
-                                () -> Texts.parse(
-                                        "unit 1ms module M { place p } configuration C { instance m[1..3] : M  invariant i : m[2ms].p }")))
-                .as("a time as an index")
-                .isNotNull()
-                .hasMessageContaining("is a time");
+        for (String index : new String[] {"2ms", "T", "U"}) {
+            String text = "unit 1ms constant T = 1ms  constant U = 2 * T  module M { place p }"
+                    + " configuration C { instance m[1..3] : M  invariant i : m[%s].p }".formatted(index);
+
+            assertThat(catchThrowable(() -> Texts.parse(text))).as(index).hasMessageContaining("is a time");
+        }
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.net;
 
+import org.reachline.model.SpreadVariable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -17,7 +18,7 @@ import org.reachline.model.language.syntax.Name;
 
 /**
  * The places that hold a controller's cells. A BOOL or a natural number is the tokens of one place, so that a formula can compare
- * it. Any other cell has a place for each value. A write that does not know the old value, and a copy, are left to forced
+ * it. Any other cell has a place for each value, as a {@link SpreadVariable}. A write that does not know the old value, and a copy, are left to forced
  * transitions. Not thread-safe.
  */
 final class CellPlaces {
@@ -41,6 +42,9 @@ final class CellPlaces {
 
     private final SetMultimap<Copy, Name> copying = LinkedHashMultimap.create();
 
+    /** The cases of the start that give a cell a value. */
+    private final SetMultimap<Map.Entry<Cell, StValue>, Name> starting = LinkedHashMultimap.create();
+
     /** The variables and connections without a name get auxiliary places. */
     CellPlaces(NetMembers net, Map<Cell, List<StValue>> values, Map<Cell, Ecc> charts, Map<Cell, String> names) {
         this.net = net;
@@ -61,6 +65,11 @@ final class CellPlaces {
             long highest = held.stream().mapToLong(CellPlaces::number).max().orElseThrow();
             held.forEach(value -> places.put(value, new Holding(place, number(value), number(value) == highest)));
             return places;
+        }
+        if (shown != null
+                && held.stream().allMatch(value -> value instanceof StValue.Known(long number)
+                        && number >= -SpreadVariable.GREATEST && number <= SpreadVariable.GREATEST)) {
+            var _ = net.place(net.name(shown, cell.location), 0);
         }
         for (StValue value : held) {
             Name name = switch (cell.kind) {
@@ -130,8 +139,25 @@ final class CellPlaces {
         copying.put(new Copy(source, target), transition);
     }
 
+    /** Has the start give a cell a value. Arcs of its own would join all parts of the controller. */
+    void startOn(Cell cell, StValue value, Name start) {
+        StValue first = value instanceof StValue.Earlier(Cell source) ? source.initial : value;
+        if (!first.equals(cell.initial)) {
+            starting.put(Map.entry(cell, first), start);
+        }
+    }
+
     /** Adds the forced transitions. Of those for one cell or copy, at most one is feasible in a state. */
     void finish() {
+        starting.asMap().forEach((write, starts) -> {
+            Holding old = holding(write.getKey(), write.getKey().initial);
+            Holding next = holding(write.getKey(), write.getValue());
+            var _ = net.transition(
+                    net.auxiliary(),
+                    net.effect().take(old.place(), old.tokens()).put(next.place(), next.tokens()),
+                    starts,
+                    false);
+        });
         clearing.asMap().forEach((cell, transitions) -> {
             List<Name> triggers = bundled(List.copyOf(transitions), cell);
             for (StValue value : valuesOf(cell)) {

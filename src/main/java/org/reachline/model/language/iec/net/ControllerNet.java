@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.net;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -29,7 +30,10 @@ import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
 
-/** Writes a controller as a basic module, in which one step is one whole reaction. Use once. */
+/**
+ * Writes a controller as a basic module, in which one step is one whole reaction. No arc joins its independent parts, so that
+ * composition can {@link org.reachline.model.ControllerParts take them one by one}. Use once.
+ */
 public final class ControllerNet {
     private final Controller controller;
     private final Behaviour behaviour;
@@ -44,8 +48,13 @@ public final class ControllerNet {
     private final DefaultChecks checks;
     private final Name unstarted;
 
-    /** Marked while the controller can react: after its start, before any fault, and while it has nothing to send. */
-    private final Name ready;
+    /** Marked once a reaction has ended in a fault. */
+    private final Name stopped;
+
+    /** The reactions that end in a fault, but for those to the start. */
+    private final List<Name> stopping = new ArrayList<>();
+
+    private final Map<Cause, Integer> parts;
 
     private final SetMultimap<Event, Name> senders = LinkedHashMultimap.create();
 
@@ -75,7 +84,8 @@ public final class ControllerNet {
         places = new CellPlaces(net, behaviour.values(), charts, namesOfCells(hasPlant));
         checks = new DefaultChecks(net);
         unstarted = net.place(net.auxiliary(), 1);
-        ready = net.place(net.auxiliary(), 0);
+        stopped = net.place(net.auxiliary(), 0);
+        parts = Behaviour.numbersOf(behaviour.parts());
     }
 
     /** A variable that never changes is shown only if a formula names it. An output that a plant reads goes by what was sent. */
@@ -126,8 +136,9 @@ public final class ControllerNet {
         for (Case found : behaviour.cases()) {
             List<Event> sent = found.sent().stream().filter(this::isWatched).toList();
             Map<Cell, StValue> tested = new LinkedHashMap<>(found.reads());
+            // At the start, each cell has its initial value.
             tested.keySet()
-                    .removeIf(cell -> cell.isChosen() && conditionFor(cell).isEmpty());
+                    .removeIf(cell -> cell.isChosen() ? conditionFor(cell).isEmpty() : found.cause() instanceof Cause.Start);
             boolean doesNothing = ports == null
                     && found.cause() instanceof Cause.Arrival
                     && found.writes().isEmpty()
@@ -147,20 +158,20 @@ public final class ControllerNet {
             }
         }
         places.finish();
+        if (!stopping.isEmpty()) {
+            var _ = net.transition(net.auxiliary(), net.effect().take(net.ready, 1).put(stopped, 1), stopping, false);
+        }
+        if (ports != null) {
+            ports.finish(places, checks);
+        }
         boolean mayFail = ports == null && behaviour.cases().stream().anyMatch(found -> found.fault() != null);
         checks.finish(
                 controller.blocks(),
                 places,
                 mayFail
                         ? List.of(net.transition(
-                                net.auxiliary(),
-                                net.effect().when(ready, false).when(unstarted, false),
-                                List.of(),
-                                true))
+                                net.telling("stays stopped"), net.effect().take(stopped, 1).put(stopped, 1), List.of(), true))
                         : List.of());
-        if (ports != null) {
-            ports.finish(places, ready, checks.placeOf(RuntimeFault.Kind.QUEUE_OVERFLOW));
-        }
         controller.blocks().stream()
                 .filter(block -> block.kind != Block.Kind.SUBAPPLICATION || block.parent == null)
                 .flatMap(block ->
@@ -203,6 +214,10 @@ public final class ControllerNet {
             }
         });
         found.writes().forEach((cell, value) -> {
+            if (found.cause() instanceof Cause.Start) {
+                places.startOn(cell, value, name);
+                return;
+            }
             if (!tested.containsKey(cell)) {
                 places.clearOn(cell, name);
             }
@@ -214,31 +229,29 @@ public final class ControllerNet {
                         places.holding(cell, value).tokens());
             }
         });
-        addControl(found, sent, effect);
+        addControl(found, sent.stream().filter(this::leaves).toList(), name, effect);
         var _ = net.transition(name, effect, List.of(), ports == null && found.cause() instanceof Cause.Arrival);
         checks.note(found, name);
         sent.forEach(event -> senders.put(event, name));
     }
 
-    /** With a plant each reaction takes the token of {@link #ready}, so that {@code firing concurrent} cannot join two. */
-    private void addControl(Case found, List<Event> sent, NetMembers.Effect effect) {
-        boolean starts = found.cause() instanceof Cause.Start;
-        if (ports == null && !starts && found.fault() == null) {
-            effect.when(ready, true);
+    /** With a plant each reaction takes the one token of its part, so that {@code firing concurrent} cannot join two of these. */
+    private void addControl(Case found, List<Event> leaving, Name name, NetMembers.Effect effect) {
+        if (found.cause() instanceof Cause.Start) {
+            Name next = found.fault() != null ? stopped : ports == null ? net.ready : ports.outbox(leaving, net.ready);
+            effect.take(unstarted, 1).put(next, 1);
             return;
         }
-        effect.take(starts ? unstarted : ready, 1);
-        if (ports != null && found.cause() instanceof Cause.Arrival(Event event)) {
-            effect.take(ports.waitingPlace(event), 1);
-        }
+        effect.when(net.ready, true);
         if (found.fault() != null) {
-            effect.put(checks.placeOf(found.fault()), 1);
-        } else {
-            effect.put(
-                    ports == null
-                            ? ready
-                            : ports.outbox(sent.stream().filter(this::leaves).toList(), ready),
-                    1);
+            stopping.add(name);
+        }
+        if (ports != null) {
+            Name free = ports.freePlace(requireNonNull(parts.get(found.cause())));
+            effect.take(free, 1).put(ports.outbox(leaving, free), 1);
+            if (found.cause() instanceof Cause.Arrival(Event event)) {
+                effect.take(ports.waitingPlace(event), 1);
+            }
         }
     }
 

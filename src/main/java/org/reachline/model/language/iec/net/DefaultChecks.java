@@ -1,5 +1,6 @@
 package org.reachline.model.language.iec.net;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -32,6 +33,9 @@ final class DefaultChecks {
     private final Map<RuntimeFault.Kind, Name> faults = new EnumMap<>(RuntimeFault.Kind.class);
     private final SetMultimap<Ecc.EccTransition, Name> takers = LinkedHashMultimap.create();
 
+    /** The transitions that end in each kind of fault. */
+    private final SetMultimap<RuntimeFault.Kind, Name> failing = LinkedHashMultimap.create();
+
     DefaultChecks(NetMembers net) {
         this.net = net;
         for (RuntimeFault.Kind kind : RuntimeFault.Kind.values()) {
@@ -48,12 +52,20 @@ final class DefaultChecks {
         return requireNonNull(faults.get(fault));
     }
 
+    /** Has a transition mark the place of a fault, without an arc that would join it to other parts of the controller. */
+    void failOn(RuntimeFault.Kind fault, Name transition) {
+        failing.put(fault, transition);
+    }
+
     void note(Case found, Name transition) {
+        Optional.ofNullable(found.fault()).ifPresent(fault -> failOn(fault, transition));
         found.taken().forEach(taken -> takers.put(taken, transition));
     }
 
     /** A fault stops every block. Steps of the given transitions count as moves, so that this is not reported again for each. */
     void finish(List<Block> blocks, CellPlaces places, List<Name> afterFault) {
+        failing.asMap().forEach((fault, transitions) -> net.transition(
+                net.auxiliary(), net.effect().put(placeOf(fault), 1).when(placeOf(fault), false), transitions, false));
         for (Block block : blocks) {
             if (block.ecc != null) {
                 add(block, block.ecc, places, afterFault);

@@ -21,12 +21,16 @@ final class NetMembers {
     /** Stands for all that has no line of its own. */
     final Location location;
 
+    /** Marked while the controller can react: after its start, and before any fault. */
+    final Name ready;
+
     private final Set<String> names = new HashSet<>();
     private int auxiliaries;
     private @Nullable Name never;
 
     NetMembers(Location location) {
         this.location = location;
+        ready = place(new Name(ReactionNames.READY, location), 0);
     }
 
     /** An event and a variable may have one name, which in a module they cannot. The later one gets an underscore. */
@@ -99,7 +103,7 @@ final class NetMembers {
             return List.copyOf(transitions);
         }
         if (never == null) {
-            never = transition(auxiliary(), effect().take(place(auxiliary(), 0), 1), List.of(), true);
+            never = transition(auxiliary(), effect().take(ready, 2), List.of(), true);
         }
         return List.of(never);
     }

@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.net;
 
+import org.reachline.model.language.iec.st.RuntimeFault;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -34,8 +36,11 @@ final class PlantPorts {
     /** By the names of their cells, which a repetition shares. */
     private final Map<String, Name> conditionInputs = new HashMap<>();
 
-    /** The place that is marked while just these events have yet to leave. */
-    private final Map<List<Event>, Name> outboxes = new HashMap<>();
+    /** The place that is marked while just these events have yet to leave, before a token goes back to some place. */
+    private final Map<Map.Entry<List<Event>, Name>, Name> outboxes = new HashMap<>();
+
+    /** For each independent part of the controller, the place that is marked while it has nothing to send. */
+    private final Map<Integer, Name> free = new TreeMap<>();
 
     private final SetMultimap<Event, Name> senders = LinkedHashMultimap.create();
 
@@ -79,12 +84,17 @@ final class PlantPorts {
         return requireNonNull(waiting.get(event));
     }
 
-    /** Returns the place for the token that goes back to {@code ready} once some events have left. */
-    Name outbox(List<Event> events, Name ready) {
-        Name next = ready;
+    Name freePlace(int part) {
+        return free.computeIfAbsent(part, _ -> net.place(net.auxiliary(), 1));
+    }
+
+    /** Returns the place for a token that goes on to another once some events have left. */
+    Name outbox(List<Event> events, Name last) {
+        Name next = last;
         for (int first = events.size() - 1; first >= 0; first--) {
             Name after = next;
-            next = outboxes.computeIfAbsent(events.subList(first, events.size()), left -> {
+            next = outboxes.computeIfAbsent(Map.entry(events.subList(first, events.size()), last), key -> {
+                List<Event> left = key.getKey();
                 Name place = net.place(net.auxiliary(), 0);
                 Name name = net.telling("output " + portName(requireNonNull(boundary.eventsOut.get(left.getFirst()))));
                 senders.put(
@@ -97,8 +107,9 @@ final class PlantPorts {
     }
 
     /** Adds the outputs, and the transitions that take events in. */
-    void finish(CellPlaces places, Name ready, Name overflow) {
-        List<Member.Condition> idle = new ArrayList<>(List.of(net.test(ready, 1, true)));
+    void finish(CellPlaces places, DefaultChecks checks) {
+        List<Member.Condition> idle = new ArrayList<>(List.of(net.test(net.ready, 1, true)));
+        free.values().forEach(place -> idle.add(net.test(place, 1, true)));
         eventInputs.forEach((event, input) -> {
             Name place = waitingPlace(event);
             idle.add(net.test(place, 1, false));
@@ -107,14 +118,14 @@ final class PlantPorts {
                     net.effect().put(place, 1).when(List.of(net.test(place, MOST_WAITING, false))),
                     List.of(input),
                     false);
-            var _ = net.transition(
+            Name overflowing = net.transition(
                     net.telling("input %s comes while it waits %s times".formatted(input.text(), MOST_WAITING)),
                     net.effect()
-                            .put(overflow, 1)
-                            .when(overflow, false)
+                            .when(checks.placeOf(RuntimeFault.Kind.QUEUE_OVERFLOW), false)
                             .when(List.of(net.test(place, MOST_WAITING, true))),
                     List.of(input),
                     false);
+            checks.failOn(RuntimeFault.Kind.QUEUE_OVERFLOW, overflowing);
         });
         Map<String, Member.Condition> conditions = new LinkedHashMap<>();
         boundary.dataOut.forEach((path, variable) -> variable.cells().stream()

@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.run;
 
+import static com.google.common.base.Preconditions.checkState;
+import java.util.HashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +15,36 @@ import org.reachline.model.language.iec.st.StValue;
  * others. Which of them do occur, and when, is left to the check.
  *
  * @param values those of each cell that matters, with the initial one first. The cases name no other cell of the state.
+ * @param parts the causes but the start, in groups whose cases share no cell of the state
  */
-public record Behaviour(Map<Cell, List<StValue>> values, List<Case> cases) {
+public record Behaviour(Map<Cell, List<StValue>> values, List<Case> cases, List<List<Cause>> parts) {
+    public Behaviour {
+        // The parts were searched one by one, which would miss cases if they met.
+        Map<Cause, Integer> numbers = numbersOf(parts);
+        Map<Cell, Integer> owners = new HashMap<>();
+        for (Case found : cases) {
+            Integer part = numbers.get(found.cause());
+            if (part != null) {
+                found.cells().forEach(cell -> checkState(owners.computeIfAbsent(cell, _ -> part).equals(part), "two parts share %s", cell.name));
+            }
+        }
+    }
+
+    /** Returns the position of each cause's part. */
+    public static Map<Cause, Integer> numbersOf(List<List<Cause>> parts) {
+        Map<Cause, Integer> numbers = new HashMap<>();
+        for (int part = 0; part < parts.size(); part++) {
+            for (Cause cause : parts.get(part)) {
+                numbers.put(cause, part);
+            }
+        }
+        return numbers;
+    }
+
     /**
      * Takes the cells that matter even if no reaction looks at them. Throws {@link ModelException} if the cases are too many.
      *
-     * <p>A search of the states without time gives the fewest cases. If independent parts make that too large, each cell's values
+     * <p>A search of the states without time gives the fewest cases. If loosely coupled blocks make that too large, each cell's values
      * are closed on their own, which knows nothing of how cells go together and so follows a counter less far.
      */
     public static Behaviour of(Controller controller, Collection<Cell> observed) {

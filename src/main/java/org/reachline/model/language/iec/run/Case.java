@@ -1,5 +1,7 @@
 package org.reachline.model.language.iec.run;
 
+import com.google.common.collect.Streams;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,13 @@ public record Case(
         List<Event> sent,
         String story,
         RuntimeFault.@Nullable Kind fault) {
+    /** Returns the cells of the state that it reads, writes or copies. */
+    Stream<Cell> cells() {
+        Stream<Cell> copied = writes.values().stream()
+                .flatMap(value -> value instanceof StValue.Earlier(Cell source) ? Stream.of(source) : Stream.empty());
+        return Streams.concat(reads.keySet().stream(), writes.keySet().stream(), copied).filter(cell -> !cell.isChosen());
+    }
+
     Case with(Map<Cell, StValue> otherReads, Map<Cell, StValue> otherWrites) {
         return new Case(cause, otherReads, otherWrites, expired, taken, sent, story, fault);
     }

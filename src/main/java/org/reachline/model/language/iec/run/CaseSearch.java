@@ -28,7 +28,10 @@ abstract class CaseSearch {
 
     final CaseBudget budget = new CaseBudget();
     final CaseTree start;
-    final List<CaseTree> recurring;
+    /** The trees of all other causes, for each of the {@link IndependentParts}. */
+    final List<List<CaseTree>> parts;
+
+    private final List<List<Cause>> causes;
 
     /** The values so far of each cell that matters. */
     final Map<Cell, List<StValue>> values = new LinkedHashMap<>();
@@ -52,8 +55,9 @@ abstract class CaseSearch {
     CaseSearch(Controller controller, Collection<Cell> observed, int mostValues) {
         this.mostValues = mostValues;
         start = new CaseTree(new Cause.Start(), controller.boundary(), budget);
-        recurring = Cause.recurring(controller).stream()
-                .map(cause -> new CaseTree(cause, controller.boundary(), budget))
+        causes = IndependentParts.of(controller);
+        parts = causes.stream()
+                .map(part -> part.stream().map(cause -> new CaseTree(cause, controller.boundary(), budget)).toList())
                 .toList();
         observed.forEach(cell -> values.put(cell, new ArrayList<>()));
     }
@@ -68,7 +72,7 @@ abstract class CaseSearch {
             cases.clear();
             try {
                 search();
-                return new Behaviour(values, cases);
+                return new Behaviour(values, cases, causes);
             } catch (Widened _) {
                 budget.spend(values.size());
             }

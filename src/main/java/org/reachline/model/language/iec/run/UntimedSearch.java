@@ -15,7 +15,7 @@ import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.StValue;
 import org.reachline.platform.memory.JobBudget;
 
-/** Finds the cases by a search of the controller's states, in which any running timer may expire and any event may come. */
+/** Finds the cases by a search of each independent part's states, in which any running timer may expire and any event may come. */
 final class UntimedSearch extends CaseSearch {
     /** Enough for a counter of one byte. */
     private static final int MOST_VALUES = 256;
@@ -37,14 +37,16 @@ final class UntimedSearch extends CaseSearch {
 
     @Override
     void search() {
-        seen.clear();
         open.clear();
         positions.clear();
         values.keySet().forEach(cell -> positions.put(cell, positions.size()));
-        expand(new int[positions.size()], start);
-        while (!open.isEmpty()) {
-            int[] state = open.remove();
-            recurring.forEach(tree -> expand(state, tree));
+        for (List<CaseTree> part : parts.isEmpty() ? List.of(List.<CaseTree>of()) : parts) {
+            seen.clear();
+            expand(new int[positions.size()], start);
+            while (!open.isEmpty()) {
+                int[] state = open.remove();
+                part.forEach(tree -> expand(state, tree));
+            }
         }
     }
 

@@ -1,0 +1,113 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Formulas, traces, graphs and diagrams have a controller's own names, and no others. */
+class BlockNamesTest {
+    @TempDir
+    Path folder;
+
+    private BlockCommands commands;
+    private Path door;
+
+    @BeforeEach
+    void start() throws IOException {
+        commands = new BlockCommands(folder);
+        door = new BlockXml("Door")
+                .in("REQ OPEN", "KNOCK")
+                .vars("Input", "OPEN BOOL")
+                .vars("Output", "POS DINT")
+                .state("Idle", "")
+                .out("CNF POS")
+.state("Open", "POS := 70000;", "CNF")
+                .state("Jammed", "POS := -2;")
+                .go("Idle", "REQ[OPEN]", "Open")
+                .go("Open", "REQ[POS > 0]", "Idle")
+                .go("Open", "KNOCK", "Jammed")
+                .write(folder, "fbt");
+    }
+
+    @Test
+    void aTraceInJsonListsOnlyReactionsAndReplaysUnlessOneIsAltered() throws IOException {
+        assertThat(commands.check(1, door, "--json", "--traces", folder.resolve("traces")))
+                .contains("[\"Door: KNOCK: Open -> Jammed\"]")
+                .doesNotContain("~");
+        try (Stream<Path> traces = Files.list(folder.resolve("traces"))) {
+            Path trace = traces.findFirst().orElseThrow();
+            assertThat(CommandRun.of("replay", door, trace, "--instance", "Door").expect(0).out()).contains("Idle -> Open");
+
+            Files.writeString(trace, Files.readString(trace).replace("OPEN=TRUE", "OPEN=FALSE"));
+            assertThat(CommandRun.of("replay", door, trace).expect(1).out()).contains("entry 2 is not an edge");
+        }
+    }
+
+    @Test
+    void anExportHasNothingAuxiliary() throws IOException {
+        Path markings = folder.resolve("markings.tsv");
+        Path graph = folder.resolve("graph.dot");
+        commands.run("export", door, "-o", graph, "--markings", markings).expect(0);
+        assertThat(Files.readString(graph))
+                .contains("Door: KNOCK: Open -> Jammed")
+                .doesNotContain("~", "moves");
+        assertThat(Files.readString(markings)).contains("Door.POS=-2").doesNotContain("~");
+
+        commands.run("export", door, "-o", folder.resolve("tables"), "--format", "parquet").expect(0);
+        try (Stream<Path> files = Files.walk(folder.resolve("tables"))) {
+            StringBuilder all = new StringBuilder();
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                all.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+            }
+            assertThat(all).contains("Door.ECC.Jammed").doesNotContain("Door.~");
+        }
+    }
+
+    @Test
+    void theDiagramOfABlockIsItsEcc() throws IOException {
+        Path picture = folder.resolve("door.dot");
+        CommandRun.of("diagram", door, "--module", "Door", "-o", picture).expect(0);
+
+        assertThat(Files.readString(picture))
+                .contains("ECC.Idle", "ECC.Jammed")
+                .doesNotContain("~", "fault", "enters")
+                .satisfies(dot -> assertThat(dot.lines().filter(line -> line.contains(" -> "))).hasSize(3));
+    }
+
+    @Test
+    void aSimulationFiresAReactionByItsEvent() throws IOException {
+        Path script = Files.write(folder.resolve("script"), List.of("fire Door.start", "fire Door.REQ", "fire Door.KNOCK"));
+
+        assertThat(CommandRun.of("simulate", door, "--script", script).expect(0).out())
+                .contains("Door: KNOCK: Open -> Jammed")
+                .doesNotContain("~");
+    }
+
+    @Test
+    void aVariableThatIsNegativeOrLargeIsComparedLikeAnyOther() throws IOException {
+        assertThat(commands.holds(
+                        "Door.POS == 0 and not Door.POS and EF (Door.POS == -2 and Door.POS) and EF Door.POS > 69999"
+                                + " and AG (Door.POS >= -2 and Door.POS <= 70000 and (Door.POS < 0 implies Door.ECC.Jammed))"
+                                + " and AG (Door.ECC.Jammed implies Door.POS + Door.POS + 5 == Door.ECC.Jammed)",
+                        door))
+                .isTrue();
+
+        String plant = """
+                import "Door.fbt"
+                module Hand { output event act = t  output condition up = p  place p = 1  anytime transition t : p -> p }
+                configuration C { instance plc : Door  instance hand : Hand  invariant low : plc.POS <= %s
+                  connect hand.act -> plc.REQ  connect hand.up -> plc.OPEN }
+                """;
+        Path model = folder.resolve("main.tnces");
+        assertThat(commands.check(1, Files.writeString(model, plant.formatted(69_999)))).contains("Invariant low ");
+        assertThat(commands.check(1, Files.writeString(model, plant.formatted(70_000)))).doesNotContain("Invariant low ");
+    }
+}

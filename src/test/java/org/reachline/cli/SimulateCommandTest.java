@@ -58,6 +58,22 @@ class SimulateCommandTest {
     }
 
     @Test
+    void aMissedWithinIsAFindingThatReplaysAndCanBeUndone() throws IOException {
+        Path trace = folder.resolve("late.json");
+        for (String sides : List.of("drill.up leads to drill.done", "drill.rise leads to drill.rise")) {
+            String model = DRILL + "property quick : " + sides + " within 2200ms";
+            String cycle = "fire drill.sink after %s\nfire drill.rise\n";
+            String inTime = cycle.formatted(200).repeat(2);
+
+            assertThat(simulate(model, inTime).expect(0).out()).doesNotContain("quick");
+            assertThat(simulate(model, inTime + cycle.formatted(201) + "save " + trace).expect(1).out())
+                    .containsOnlyOnce("Property quick fails");
+            assertThat(CommandRun.of("replay", model(), trace).expect(0).out()).contains("The trace holds. Property quick fails");
+            simulate(model, inTime + cycle.formatted(201) + "undo").expect(0);
+        }
+    }
+
+    @Test
     void aSavedRunLacksWhatWasUndoneAndReplays() throws IOException {
         Path trace = folder.resolve("my run.json");
         simulate(

@@ -1,5 +1,8 @@
 package org.reachline.cli.simulation;
 
+import org.reachline.property.OpenWait;
+import org.reachline.model.Property;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ListMultimap;
@@ -40,6 +43,9 @@ final class SimulatedRun {
     private final FindingRules rules;
     private final List<Move> moves = new ArrayList<>();
     private final List<Counterexample.Entry> entries = new ArrayList<>();
+    /** The properties with a {@code within} that a run can be seen to miss. */
+    private final List<Map.Entry<Property, OpenWait>> waits;
+
     private Step last;
 
     SimulatedRun(ParsedModel parsed) {
@@ -47,6 +53,9 @@ final class SimulatedRun {
         rules = parsed.findingRules();
         interpreter = new Interpreter(model);
         requiredEvents = Multimaps.index(parsed.requiredEvents(), RequiredEvent::configuration);
+        waits = parsed.properties().stream()
+                .flatMap(property -> OpenWait.of(model, property.claim()).map(wait -> Map.entry(property, wait)).stream())
+                .toList();
         last = start();
     }
 
@@ -77,6 +86,7 @@ final class SimulatedRun {
         State before = last.after();
         State after = interpreter.followAtAnyMoment(before, move).orElseThrow();
         Counterexample.Entry entry = Counterexample.Entry.of(model, before.configuration(), move);
+        waits.forEach(wait -> wait.getValue().follow(before.configuration(), move, after));
         moves.add(move);
         entries.add(entry);
         last = new Step(moves.size(), last.time() + move.delay(), entry, before, after);
@@ -123,7 +133,7 @@ final class SimulatedRun {
         return interpreter.isDeadlock(last.after());
     }
 
-    /** Returns what the last state and step alone show to be wrong. Each trace is a view, which changes with the run. */
+    /** Returns what the last state and step show to be wrong. Each trace is a view, which changes with the run. */
     List<Counterexample> findings() {
         Configuration net = configuration();
         List<Counterexample> found = new ArrayList<>();
@@ -131,6 +141,11 @@ final class SimulatedRun {
             found.add(finding(
                     Counterexample.Kind.INVARIANT, net.invariants().get(index).name(), null));
         }
+        waits.stream()
+                .filter(wait -> wait.getValue().isLate())
+                .map(Map.Entry::getKey)
+                .forEach(property -> found.add(new Counterexample(
+                        Counterexample.Kind.PROPERTY, null, property.name(), property.configuration(), net.name(), entries, null, null, model.unit())));
         if (!lostEvents().isEmpty()) {
             found.add(finding(Counterexample.Kind.PROPERTY, null, Allowance.NO_EVENT_LOST.word()));
         }
@@ -160,7 +175,7 @@ final class SimulatedRun {
     Optional<Counterexample> asCounterexample() {
         return findings().stream()
                 .findFirst()
-                .filter(_ -> interpreter.replay(interpreter.initial(), moves).complete());
+                .filter(found -> found.concernsOwnProperty() || interpreter.replay(interpreter.initial(), moves).complete());
     }
 
     SavedRun asRun() {
@@ -168,6 +183,7 @@ final class SimulatedRun {
     }
 
     private Step start() {
+        waits.forEach(wait -> wait.getValue().start(interpreter.initial()));
         return new Step(0, 0, null, null, interpreter.initial());
     }
 }

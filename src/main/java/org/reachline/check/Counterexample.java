@@ -1,9 +1,7 @@
 package org.reachline.check;
 
-import org.reachline.model.ReactionNames;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +11,7 @@ import org.reachline.model.ClockUnit;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Transition;
 import org.reachline.model.language.text.Allowance;
 
@@ -74,7 +73,9 @@ public record Counterexample(
                 case Move.Fire(long delay, List<Integer> step) -> {
                     List<Transition> transitions =
                             model.configurations().get(configuration).transitions();
-                    List<String> names = step.stream().map(index -> transitions.get(index).name()).toList();
+                    List<String> names = step.stream()
+                            .map(index -> transitions.get(index).name())
+                            .toList();
                     yield new Entry(delay, ReactionNames.listed(names), null);
                 }
                 case Move.Reconfigure(long delay, int index) ->

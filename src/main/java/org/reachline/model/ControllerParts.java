@@ -1,18 +1,13 @@
 package org.reachline.model;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.ordering.DisjointSets;
@@ -67,17 +62,21 @@ public final class ControllerParts {
         controller.places().stream()
                 .filter(place -> ReactionNames.isFault(net.places().get(place).name()))
                 .forEach(place -> sets.join(COMMON, places.applyAsInt(place)));
-        transitions.forEach((index, own) ->
-                net.transitions().get(index).touchedPlaces().forEach(place -> sets.join(own, places.applyAsInt(place))));
+        transitions.forEach((index, own) -> net.transitions()
+                .get(index)
+                .touchedPlaces()
+                .forEach(place -> sets.join(own, places.applyAsInt(place))));
         transitions.forEach((index, own) -> signalsOf(net.transitions().get(index))
                 .filter(source -> sets.leastWith(source) != COMMON && sets.leastWith(own) != COMMON)
                 .forEach(source -> sets.join(own, source)));
         // Only what has both a state and a move is worth a part of its own.
-        Set<Integer> worthy = Sets.intersection(groupsOf(places), groupsOf(transitions)).immutableCopy();
+        Set<Integer> worthy =
+                Sets.intersection(groupsOf(places), groupsOf(transitions)).immutableCopy();
         IntStream.rangeClosed(1, places.size() + transitions.size())
                 .filter(member -> !worthy.contains(sets.leastWith(member)))
                 .forEach(member -> sets.join(COMMON, member));
-        ListMultimap<Integer, Integer> ownPlaces = Multimaps.index(controller.places(), place -> sets.leastWith(places.applyAsInt(place)));
+        ListMultimap<Integer, Integer> ownPlaces =
+                Multimaps.index(controller.places(), place -> sets.leastWith(places.applyAsInt(place)));
         ListMultimap<Integer, Integer> ownTransitions =
                 Multimaps.index(controller.transitions(), index -> sets.leastWith(transitions.applyAsInt(index)));
         return ownPlaces.keySet().size() <= 2

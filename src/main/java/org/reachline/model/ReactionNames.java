@@ -106,7 +106,9 @@ public final class ReactionNames {
     /** Returns the story in a {@link #listed} name, if it has one. */
     public static Optional<Told> toldInList(String name) {
         int colon = name.indexOf(": ");
-        return colon < 0 ? Optional.empty() : Optional.of(new Told(name.substring(0, colon), name.substring(colon + 2)));
+        return colon < 0
+                ? Optional.empty()
+                : Optional.of(new Told(name.substring(0, colon), name.substring(colon + 2)));
     }
 
     /** Returns the path of the event or timer that sets a reaction off, such as {@code ctl.REQ}. */
@@ -116,7 +118,8 @@ public final class ReactionNames {
 
     /** Returns the ECC state that a transition of a module marks the entry of, as {@code door.ECC.Open}. */
     public static Optional<String> enteredState(String localName) {
-        return Optional.of(localName).filter(name -> ECC_ENTRY.matcher("module." + name).matches())
+        return Optional.of(localName)
+                .filter(name -> ECC_ENTRY.matcher("module." + name).matches())
                 .map(name -> name.replace("ECC.enters.", "ECC."));
     }
 

@@ -1,12 +1,11 @@
 package org.reachline.model;
 
-import com.google.common.math.LongMath;
 import com.google.common.collect.Lists;
-import java.util.Collections;
-import java.util.Objects;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A controller's integer that no place can count, since it can be negative or large. It has a place for each value, such as
@@ -26,19 +25,22 @@ public record SpreadVariable(int place, List<Long> values) {
                 place,
                 names.subList(1, names.size()).stream()
                         .takeWhile(name -> name.startsWith(prefix))
-                        .map(name -> Longs.tryParse(name.substring(prefix.length()).replace("ms", "")))
+                        .map(name ->
+                                Longs.tryParse(name.substring(prefix.length()).replace("ms", "")))
                         .takeWhile(Objects::nonNull)
                         .toList());
     }
 
     public static SpreadVariable at(int place, Configuration net) {
-        return at(place, Lists.transform(net.places().subList(place, net.places().size()), Place::name));
+        return at(
+                place, Lists.transform(net.places().subList(place, net.places().size()), Place::name));
     }
 
     /** Returns a formula that means the same without the empty places of some variables. */
     public static Formula resolve(Formula.Comparison comparison, List<SpreadVariable> variables) {
         if (variables.isEmpty()) {
-            return comparison.left().places().isEmpty() && comparison.right().places().isEmpty()
+            return comparison.left().places().isEmpty()
+                            && comparison.right().places().isEmpty()
                     ? truth(comparison.holds(new int[0]))
                     : comparison;
         }
@@ -66,7 +68,7 @@ public record SpreadVariable(int place, List<Long> values) {
     private Formula.Comparison assigned(Formula.Comparison comparison, long value) {
         Formula.Sum left = comparison.left();
         Formula.Sum right = comparison.right();
-        long uses = Collections.frequency(left.places(), place) - Collections.frequency(right.places(), place);
+        int uses = Collections.frequency(left.places(), place) - Collections.frequency(right.places(), place);
         long lead = left.constant() - right.constant() + uses * value;
         return new Formula.Comparison(
                 new Formula.Sum(others(left), Math.max(lead, 0)),

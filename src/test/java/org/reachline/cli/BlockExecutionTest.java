@@ -254,7 +254,7 @@ class BlockExecutionTest {
     }
 
     @Test
-    void aVariableWithNegativeValuesIsNamedWithOneOfThem() throws IOException {
+    void aVariableWithNegativeValuesIsComparedOrNamedWithOneOfThem() throws IOException {
         Path top = new BlockXml("Top")
                 .in("GO")
                 .vars("Output", "N INT")
@@ -262,7 +262,7 @@ class BlockExecutionTest {
                 .write(folder, "fbt");
 
         assertThat(commands.holds("\"Top.N=0\" and EF \"Top.N=-5\"", top)).isTrue();
-        assertThat(commands.run("query", top, "Top.N == 0").exitCode()).isEqualTo(2);
+        assertThat(commands.holds("Top.N == 0 and EF Top.N == -5", top)).isTrue();
     }
 
     @Test

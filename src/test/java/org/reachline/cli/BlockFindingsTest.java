@@ -135,7 +135,9 @@ class BlockFindingsTest {
         assertThat(commands.check(0, top.write(folder, "fbt"))).contains("1,073,741,825 states");
 
         top.in("BAD").block("bad", "Toggle", "N=0").wire("Event", "BAD bad.CLK");
-        assertThat(commands.holds("AG (Top.fault.division_by_zero and Top.t0.Q == 1 implies AG Top.t0.Q == 1) and EF Top.fault.division_by_zero", top.write(folder, "fbt")))
+        assertThat(commands.holds(
+                        "AG (Top.fault.division_by_zero and Top.t0.Q == 1 implies AG Top.t0.Q == 1) and EF Top.fault.division_by_zero",
+                        top.write(folder, "fbt")))
                 .isTrue();
     }
 

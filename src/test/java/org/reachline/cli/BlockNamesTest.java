@@ -29,7 +29,7 @@ class BlockNamesTest {
                 .vars("Output", "POS DINT")
                 .state("Idle", "")
                 .out("CNF POS")
-.state("Open", "POS := 70000;", "CNF")
+                .state("Open", "POS := 70000;", "CNF")
                 .state("Jammed", "POS := -2;")
                 .go("Idle", "REQ[OPEN]", "Open")
                 .go("Open", "REQ[POS > 0]", "Idle")
@@ -44,7 +44,10 @@ class BlockNamesTest {
                 .doesNotContain("~");
         try (Stream<Path> traces = Files.list(folder.resolve("traces"))) {
             Path trace = traces.findFirst().orElseThrow();
-            assertThat(CommandRun.of("replay", door, trace, "--instance", "Door").expect(0).out()).contains("Idle -> Open");
+            assertThat(CommandRun.of("replay", door, trace, "--instance", "Door")
+                            .expect(0)
+                            .out())
+                    .contains("Idle -> Open");
 
             Files.writeString(trace, Files.readString(trace).replace("OPEN=TRUE", "OPEN=FALSE"));
             assertThat(CommandRun.of("replay", door, trace).expect(1).out()).contains("entry 2 is not an edge");
@@ -61,7 +64,8 @@ class BlockNamesTest {
                 .doesNotContain("~", "moves");
         assertThat(Files.readString(markings)).contains("Door.POS=-2").doesNotContain("~");
 
-        commands.run("export", door, "-o", folder.resolve("tables"), "--format", "parquet").expect(0);
+        commands.run("export", door, "-o", folder.resolve("tables"), "--format", "parquet")
+                .expect(0);
         try (Stream<Path> files = Files.walk(folder.resolve("tables"))) {
             StringBuilder all = new StringBuilder();
             for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -79,12 +83,14 @@ class BlockNamesTest {
         assertThat(Files.readString(picture))
                 .contains("ECC.Idle", "ECC.Jammed")
                 .doesNotContain("~", "fault", "enters")
-                .satisfies(dot -> assertThat(dot.lines().filter(line -> line.contains(" -> "))).hasSize(3));
+                .satisfies(dot -> assertThat(dot.lines().filter(line -> line.contains(" -> ")))
+                        .hasSize(3));
     }
 
     @Test
     void aSimulationFiresAReactionByItsEvent() throws IOException {
-        Path script = Files.write(folder.resolve("script"), List.of("fire Door.start", "fire Door.REQ", "fire Door.KNOCK"));
+        Path script =
+                Files.write(folder.resolve("script"), List.of("fire Door.start", "fire Door.REQ", "fire Door.KNOCK"));
 
         assertThat(CommandRun.of("simulate", door, "--script", script).expect(0).out())
                 .contains("Door: KNOCK: Open -> Jammed")
@@ -107,7 +113,9 @@ class BlockNamesTest {
                   connect hand.act -> plc.REQ  connect hand.up -> plc.OPEN }
                 """;
         Path model = folder.resolve("main.tnces");
-        assertThat(commands.check(1, Files.writeString(model, plant.formatted(69_999)))).contains("Invariant low ");
-        assertThat(commands.check(1, Files.writeString(model, plant.formatted(70_000)))).doesNotContain("Invariant low ");
+        assertThat(commands.check(1, Files.writeString(model, plant.formatted(69_999))))
+                .contains("Invariant low ");
+        assertThat(commands.check(1, Files.writeString(model, plant.formatted(70_000))))
+                .doesNotContain("Invariant low ");
     }
 }

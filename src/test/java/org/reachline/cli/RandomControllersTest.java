@@ -1,17 +1,12 @@
 package org.reachline.cli;
 
-import com.google.common.collect.Collections2;
-import com.google.common.collect.Streams;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import org.reachline.model.language.iec.network.Block;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import com.google.common.math.Quantiles;
 import java.io.IOException;
@@ -27,10 +22,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.State;
@@ -39,6 +37,7 @@ import org.reachline.model.language.Sources;
 import org.reachline.model.language.iec.files.BlockOptions;
 import org.reachline.model.language.iec.files.TypeFiles;
 import org.reachline.model.language.iec.files.XmlNode;
+import org.reachline.model.language.iec.network.Block;
 import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.run.Reaction;
@@ -62,11 +61,12 @@ class RandomControllersTest implements TypeFiles {
         List<Integer> sizes = new ArrayList<>();
         for (int seed = 0; seed < 60; seed++) {
             Random random = new Random(seed);
-            Path top = (timed ? withTimers(blocks(random), random) : withoutTimers(blocks(random), random)).write(folder, "fbt");
+            Path top = (timed ? withTimers(blocks(random), random) : withoutTimers(blocks(random), random))
+                    .write(folder, "fbt");
             Controller controller = Controller.of(read(top), this, BlockOptions.NONE);
             List<Cell> watched = controller.blocks().stream()
                     .filter(block -> block.ecc != null)
-.flatMap(block -> block.variables.values().stream())
+                    .flatMap(block -> block.variables.values().stream())
                     .map(variable -> variable.cells().getFirst())
                     .filter(cell -> random.nextBoolean() || cell.name.equals("b1.OUT"))
                     .toList();
@@ -110,7 +110,10 @@ class RandomControllersTest implements TypeFiles {
     }
 
     private static BlockXml withoutTimers(BlockXml top, Random random) {
-        return top.in("GO X", "POKE").vars("Input", "X BOOL").wire("Event", "GO b0.A", "POKE b0.B").wire("Event", "b0.O b1.A", pick(random, List.of("b0.P b1.B", "POKE b1.B", "b0.P b1.A")))
+        return top.in("GO X", "POKE")
+                .vars("Input", "X BOOL")
+                .wire("Event", "GO b0.A", "POKE b0.B")
+                .wire("Event", "b0.O b1.A", pick(random, List.of("b0.P b1.B", "POKE b1.B", "b0.P b1.A")))
                 .wire("Data", pick(random, List.of("X b0.IN", "b1.OUT b0.IN")), "b0.OUT b1.IN");
     }
 
@@ -119,7 +122,10 @@ class RandomControllersTest implements TypeFiles {
         top.in("INIT")
                 .block("one", "E_CYCLE", "DT=T#%sms".formatted(1 + random.nextInt(3)))
                 .block("two", "E_CYCLE", "DT=T#%sms".formatted(2 + random.nextInt(3)))
-                .block("wait", pick(random, List.of("E_DELAY", "E_RDELAY")), "DT=T#%sms".formatted(1 + random.nextInt(4)))
+                .block(
+                        "wait",
+                        pick(random, List.of("E_DELAY", "E_RDELAY")),
+                        "DT=T#%sms".formatted(1 + random.nextInt(4)))
                 .wire("Event", "INIT one.START", "INIT two.START", "INIT b1.A", "one.EO b0.A", "two.EO b1.A")
                 .wire("Event", "b0.O wait.START", "b0.P wait.STOP", "wait.EO b0.B");
         if (random.nextBoolean()) {
@@ -127,7 +133,8 @@ class RandomControllersTest implements TypeFiles {
         }
         return random.nextInt(3) == 0
                 ? top
-                : top.wire("Event", pick(random, List.of("wait.EO b1.B", "b0.P b1.B"))).wire("Data", "b0.OUT b1.IN", "b1.OUT b0.IN");
+                : top.wire("Event", pick(random, List.of("wait.EO b1.B", "b0.P b1.B")))
+                        .wire("Data", "b0.OUT b1.IN", "b1.OUT b0.IN");
     }
 
     private static String assignment(Random random) {
@@ -153,8 +160,13 @@ class RandomControllersTest implements TypeFiles {
 
     private static Set<List<Long>> viewsOfRuns(Controller controller, List<Cell> watched) {
         Moment unstarted = new Moment(Map.of(), Map.of());
-        Moment started = after(controller, unstarted, StValue.ZERO, run -> controller.boundary().atStart.forEach(run::receive));
-        Iterable<Moment> moments = Traverser.<Moment>forGraph(moment -> successors(controller, moment)).breadthFirst(started);
+        Moment started = after(
+                controller,
+                unstarted,
+                StValue.ZERO,
+                run -> controller.boundary().atStart.forEach(run::receive));
+        Iterable<Moment> moments = Traverser.<Moment>forGraph(moment -> successors(controller, moment))
+                .breadthFirst(started);
         return Stream.concat(Stream.of(unstarted), Streams.stream(moments))
                 .map(moment -> watched.stream()
                         .map(cell -> ((StValue.Known) moment.cells().getOrDefault(cell, cell.initial)).number())
@@ -182,7 +194,8 @@ class RandomControllersTest implements TypeFiles {
     }
 
     private static Moment after(Controller controller, Moment moment, StValue input, Consumer<Reaction> cause) {
-        CellStore store = new CellStore(cell -> cell.isChosen() ? input : moment.cells().getOrDefault(cell, cell.initial));
+        CellStore store =
+                new CellStore(cell -> cell.isChosen() ? input : moment.cells().getOrDefault(cell, cell.initial));
         Reaction reaction = new Reaction(store, controller.boundary(), _ -> {});
         cause.accept(reaction);
         reaction.finish();

@@ -66,9 +66,12 @@ class SimulateCommandTest {
             String inTime = cycle.formatted(200).repeat(2);
 
             assertThat(simulate(model, inTime).expect(0).out()).doesNotContain("quick");
-            assertThat(simulate(model, inTime + cycle.formatted(201) + "save " + trace).expect(1).out())
+            assertThat(simulate(model, inTime + cycle.formatted(201) + "save " + trace)
+                            .expect(1)
+                            .out())
                     .containsOnlyOnce("Property quick fails");
-            assertThat(CommandRun.of("replay", model(), trace).expect(0).out()).contains("The trace holds. Property quick fails");
+            assertThat(CommandRun.of("replay", model(), trace).expect(0).out())
+                    .contains("The trace holds. Property quick fails");
             simulate(model, inTime + cycle.formatted(201) + "undo").expect(0);
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.check.report;
 
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.reachline.decide.KeepLoss;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
@@ -123,8 +123,11 @@ public final class Playback {
         return interpreter.stepAfter(
                 state,
                 entry.delay(),
-                starter -> names.contains(ReactionNames.spelled(transitions.get(starter).name())),
-                step -> Counterexample.Entry.of(model, state.configuration(), step).names().equals(names));
+                starter -> names.contains(
+                        ReactionNames.spelled(transitions.get(starter).name())),
+                step -> Counterexample.Entry.of(model, state.configuration(), step)
+                        .names()
+                        .equals(names));
     }
 
     private @Nullable String disproof(Counterexample claim, State end) {

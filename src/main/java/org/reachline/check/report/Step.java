@@ -47,9 +47,7 @@ public record Step(
         if (entry == null) {
             return "(start)";
         }
-        return entry.fire() == null
-                ? "switch " + entry.switchName()
-                : String.join(", ", entry.fire());
+        return entry.fire() == null ? "switch " + entry.switchName() : String.join(", ", entry.fire());
     }
 
     private static Map<String, Integer> marked(Model model, State state) {

@@ -45,7 +45,8 @@ public final class ModelFiles {
     private ModelFiles() {}
 
     /** Says on {@code err} what it leaves out. */
-    public static List<Path> of(List<Path> arguments, ConstantValues constants, List<Path> libraries, PrintWriter err) throws IOException {
+    public static List<Path> of(List<Path> arguments, ConstantValues constants, List<Path> libraries, PrintWriter err)
+            throws IOException {
         List<Candidate> candidates = new ArrayList<>();
         List<Path> leftOut = new ArrayList<>();
         for (Path argument : arguments) {
@@ -55,7 +56,9 @@ public final class ModelFiles {
                 checkArgument(!files.isEmpty(), "%s holds no .tnces, .pnml or IEC 61499 file", argument);
                 Set<Path> types = folder.blockTypes(libraries);
                 files.stream().filter(types::contains).forEach(leftOut::add);
-                files.stream().filter(file -> !types.contains(file)).forEach(file -> candidates.add(new Candidate(file, true)));
+                files.stream()
+                        .filter(file -> !types.contains(file))
+                        .forEach(file -> candidates.add(new Candidate(file, true)));
                 note(err, folder.brokenLinks(), "broken link");
                 note(err, folder.repeatedFolders(), "repeated folder");
                 note(err, folder.otherFiles(), "other file");
@@ -64,7 +67,8 @@ public final class ModelFiles {
             }
         }
         List<Inspection> inspections =
-                candidates.size() != 1 || candidates.getFirst().inFolder() ? inspect(candidates, libraries)
+                candidates.size() != 1 || candidates.getFirst().inFolder()
+                        ? inspect(candidates, libraries)
                         : List.of(Inspection.NONE);
         // Only a file that is itself checked can stand for its imports, so no fault is lost among files that import
         // each other.
@@ -84,7 +88,8 @@ public final class ModelFiles {
         for (int index = 0; index < candidates.size(); index++) {
             Path file = candidates.get(index).file();
             boolean isType = candidates.get(index).inFolder() && ModelFolder.isBlock(file);
-            if (inspections.get(index).library() || (covered.contains(absolute(file)) && (isType || !isModel(file, constants, libraries)))) {
+            if (inspections.get(index).library()
+                    || (covered.contains(absolute(file)) && (isType || !isModel(file, constants, libraries)))) {
                 leftOut.add(file);
             } else {
                 models.add(file);
@@ -122,7 +127,8 @@ public final class ModelFiles {
         Interner<Path> paths = Interners.newStrongInterner();
         try (ExecutorService readers = ThreadPools.queueing("sort-", ModelsAtOnce.onAllCores())) {
             List<CompletableFuture<Inspection>> inspections = candidates.stream()
-                    .map(candidate -> CompletableFuture.supplyAsync(() -> inspect(candidate, libraries, paths), readers))
+                    .map(candidate ->
+                            CompletableFuture.supplyAsync(() -> inspect(candidate, libraries, paths), readers))
                     .toList();
             return inspections.stream().map(CompletableFuture::join).toList();
         }

@@ -1,7 +1,5 @@
 package org.reachline.cli.checking;
 
-import java.util.stream.Collectors;
-import java.util.Locale;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.language.ModelReader;
 
@@ -70,7 +70,8 @@ final class ModelFolder {
                 .map(ModelFolder::full)
                 .toList();
         return models.stream()
-                .filter(file -> isBlock(file) && !isSystem(file) && homes.stream().anyMatch(full(file)::startsWith))
+                .filter(file ->
+                        isBlock(file) && !isSystem(file) && homes.stream().anyMatch(full(file)::startsWith))
                 .collect(Collectors.toSet());
     }
 

@@ -127,7 +127,7 @@ public final class Revisions {
     public List<Path> files(PrintWriter err) throws IOException {
         // A malformed value is told once, and not for each model.
         var _ = constants.values();
-        
+
         var _ = Questions.NONE.confinedTo(only);
         return ModelFiles.of(models, constants, blocks.libraries(), err);
     }

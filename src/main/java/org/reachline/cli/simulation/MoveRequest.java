@@ -1,6 +1,5 @@
 package org.reachline.cli.simulation;
 
-import org.reachline.model.ReactionNames;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
@@ -15,6 +14,7 @@ import org.reachline.model.ClockUnit;
 import org.reachline.model.InstancePaths;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.semantics.interpreter.Choice;
@@ -72,7 +72,8 @@ record MoveRequest(
         SimulatedRun run = view.run();
         List<String> all = Lists.transform(run.configuration().transitions(), Transition::name);
         List<String> wanted = names.stream().filter(name -> !all.contains(name)).toList();
-        List<String> causes = all.stream().flatMap(name -> ReactionNames.cause(name).stream()).toList();
+        List<String> causes =
+                all.stream().flatMap(name -> ReactionNames.cause(name).stream()).toList();
         for (String name : wanted) {
             checkArgument(
                     causes.contains(name),
@@ -81,18 +82,27 @@ record MoveRequest(
                     name,
                     Spelling.suggestion(
                             name,
-                            Stream.concat(causes.stream(), all.stream().filter(own -> !ReactionNames.isGenerated(own))).distinct().toList()));
+                            Stream.concat(causes.stream(), all.stream().filter(own -> !ReactionNames.isGenerated(own)))
+                                    .distinct()
+                                    .toList()));
         }
-        List<Integer> step =
-                names.stream().filter(all::contains).map(all::indexOf).distinct().sorted().toList();
+        List<Integer> step = names.stream()
+                .filter(all::contains)
+                .map(all::indexOf)
+                .distinct()
+                .sorted()
+                .toList();
         Move exact = new Move.Fire(LATEST.equals(after) || after == null ? 0 : units(after), step);
         if (wanted.isEmpty() && !LATEST.equals(after) && run.canTake(exact)) {
             return exact;
         }
         List<Choice> matching = run.choices(SimulationView.MOST_CHOICES).stream()
-                .filter(choice ->
-                        choice.earliest() instanceof Move.Fire(long _, List<Integer> fired) && fired.containsAll(step)
-                        && fired.stream().flatMap(index -> ReactionNames.cause(all.get(index)).stream()).toList().containsAll(wanted))
+                .filter(choice -> choice.earliest() instanceof Move.Fire(long _, List<Integer> fired)
+                        && fired.containsAll(step)
+                        && fired.stream()
+                                .flatMap(index -> ReactionNames.cause(all.get(index)).stream())
+                                .toList()
+                                .containsAll(wanted))
                 .toList();
         checkArgument(
                 !matching.isEmpty(),

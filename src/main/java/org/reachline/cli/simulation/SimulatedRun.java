@@ -1,14 +1,12 @@
 package org.reachline.cli.simulation;
 
-import org.reachline.property.OpenWait;
-import org.reachline.model.Property;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +17,13 @@ import org.reachline.check.report.Wording;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.Property;
 import org.reachline.model.State;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.RequiredEvent;
+import org.reachline.property.OpenWait;
 import org.reachline.semantics.interpreter.Choice;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.walk.WalkListener;
@@ -54,7 +54,8 @@ final class SimulatedRun {
         interpreter = new Interpreter(model);
         requiredEvents = Multimaps.index(parsed.requiredEvents(), RequiredEvent::configuration);
         waits = parsed.properties().stream()
-                .flatMap(property -> OpenWait.of(model, property.claim()).map(wait -> Map.entry(property, wait)).stream())
+                .flatMap(property ->
+                        OpenWait.of(model, property.claim()).map(wait -> Map.entry(property, wait)).stream())
                 .toList();
         last = start();
     }
@@ -145,7 +146,15 @@ final class SimulatedRun {
                 .filter(wait -> wait.getValue().isLate())
                 .map(Map.Entry::getKey)
                 .forEach(property -> found.add(new Counterexample(
-                        Counterexample.Kind.PROPERTY, null, property.name(), property.configuration(), net.name(), entries, null, null, model.unit())));
+                        Counterexample.Kind.PROPERTY,
+                        null,
+                        property.name(),
+                        property.configuration(),
+                        net.name(),
+                        entries,
+                        null,
+                        null,
+                        model.unit())));
         if (!lostEvents().isEmpty()) {
             found.add(finding(Counterexample.Kind.PROPERTY, null, Allowance.NO_EVENT_LOST.word()));
         }
@@ -175,7 +184,8 @@ final class SimulatedRun {
     Optional<Counterexample> asCounterexample() {
         return findings().stream()
                 .findFirst()
-                .filter(found -> found.concernsOwnProperty() || interpreter.replay(interpreter.initial(), moves).complete());
+                .filter(found -> found.concernsOwnProperty()
+                        || interpreter.replay(interpreter.initial(), moves).complete());
     }
 
     SavedRun asRun() {

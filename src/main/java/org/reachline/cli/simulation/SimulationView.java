@@ -12,7 +12,6 @@ import org.reachline.check.report.TextTable;
 import org.reachline.check.report.Wording;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
-import org.reachline.model.ReactionNames;
 import org.reachline.semantics.interpreter.Choice;
 
 /** Prints a simulation's steps, its present state and what can happen next. */

@@ -1,6 +1,5 @@
 package org.reachline.model.canonical;
 
-import org.reachline.model.ControllerParts;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.reachline.model.Configuration;
+import org.reachline.model.ControllerParts;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.TokenCondition;
@@ -22,7 +22,7 @@ import org.reachline.model.canonical.TaskOrder.NetOrder;
 /** One configuration's part of a task's graph. */
 final class NetGraph {
     private final LabelledGraph graph;
-    private final Configuration configuration;
+
     private final int root;
     private final int[] places;
     private final int[] transitions;
@@ -32,7 +32,7 @@ final class NetGraph {
 
     NetGraph(LabelledGraph graph, Configuration configuration, boolean entry) {
         this.graph = graph;
-        this.configuration = configuration;
+
         root = graph.addVertex(Role.CONFIGURATION.hash(entry ? 1 : 0));
         places = configuration.places().stream()
                 .mapToInt(place -> graph.addVertex(Role.PLACE.hash(place.tokens())))

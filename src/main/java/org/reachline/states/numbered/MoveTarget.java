@@ -1,15 +1,14 @@
 package org.reachline.states.numbered;
 
-import org.reachline.model.ReactionNames;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.semantics.step.IndexedNet;
@@ -82,7 +81,7 @@ final class MoveTarget {
                 reset.set(put.place());
             }
         }
-        
+
         return new MoveTarget(
                 graph,
                 configuration,

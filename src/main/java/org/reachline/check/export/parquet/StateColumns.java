@@ -1,7 +1,5 @@
 package org.reachline.check.export.parquet;
 
-import org.reachline.model.SpreadVariable;
-import org.reachline.model.ReactionNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +18,8 @@ import org.apache.parquet.schema.Types;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
+import org.reachline.model.ReactionNames;
+import org.reachline.model.SpreadVariable;
 
 /**
  * The columns of a model's states: {@code id}, {@code configuration}, and the groups {@code marking} and {@code clocks}. Those have a column
@@ -53,7 +53,10 @@ final class StateColumns {
         for (int index = 0; index < nets.size(); index++) {
             Configuration net = nets.get(index);
             tokenColumns[index] = IntStream.range(0, net.places().size())
-                    .map(place -> isAuxiliary(place, net) ? NONE : places.computeIfAbsent(net.places().get(place).name(), _ -> FIRST_OF_PLACES + places.size()))
+                    .map(place -> isAuxiliary(place, net)
+                            ? NONE
+                            : places.computeIfAbsent(
+                                    net.places().get(place).name(), _ -> FIRST_OF_PLACES + places.size()))
                     .toArray();
         }
         for (int index = 0; index < nets.size(); index++) {
@@ -79,7 +82,8 @@ final class StateColumns {
 
     private static boolean isAuxiliary(int place, Configuration net) {
         return !net.instances().getFirst().path().isEmpty()
-                && (ReactionNames.isGenerated(net.places().get(place).name()) || !SpreadVariable.at(place, net).values().isEmpty());
+                && (ReactionNames.isGenerated(net.places().get(place).name())
+                        || !SpreadVariable.at(place, net).values().isEmpty());
     }
 
     /** DuckDB and Spark ignore case. If one twin kept its name, they would give its column for the name of the other too. */

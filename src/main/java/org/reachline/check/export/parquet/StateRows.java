@@ -52,8 +52,8 @@ final class StateRows {
         for (int index = 0; index < changed.size(); index++) {
             int place = changed.getInt(index);
             if (tokenColumns[place] != StateColumns.NONE) {
- set(tokenColumns[place], states.tokens(place));
-}
+                set(tokenColumns[place], states.tokens(place));
+            }
             if (clockColumns[place] != StateColumns.NONE && states.tokens(place) == 0) {
                 set(clockColumns[place], 0);
             }

@@ -1,6 +1,5 @@
 package org.reachline.model.language.expansion;
 
-import org.reachline.model.language.diagnostic.ModelException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Arithmetic;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Index;
@@ -86,7 +86,8 @@ record Bindings(Site site, @Nullable Variable innermost) implements Scope {
     }
 
     private boolean isTime(Operand term) {
-        return !(term instanceof Reference name && (variable(name.text()).isPresent() || site.hasParameter(name.first())))
+        return !(term instanceof Reference name
+                        && (variable(name.text()).isPresent() || site.hasParameter(name.first())))
                 && site.model.constants.isTime(term);
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.model.language.expansion;
 
-import org.reachline.model.language.syntax.Reference;
-import org.reachline.model.language.syntax.Operand;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +10,8 @@ import java.util.Set;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Numeral;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.Reference;
 import org.reachline.model.language.syntax.Statement;
 
 /** The definitions of a model's constants. An array's indices may use other constants, so each is written out when first needed. */
@@ -49,7 +49,11 @@ final class ConstantTable {
         }
         // The first entry ends a cycle of definitions.
         if (times.putIfAbsent(name.text(), false) == null) {
-            times.put(name.text(), find(name.first()).stream().flatMap(constant -> constant.value().terms()).anyMatch(this::isTime));
+            times.put(
+                    name.text(),
+                    find(name.first()).stream()
+                            .flatMap(constant -> constant.value().terms())
+                            .anyMatch(this::isTime));
         }
         return times.getOrDefault(name.text(), false);
     }

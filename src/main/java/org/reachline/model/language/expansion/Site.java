@@ -61,8 +61,8 @@ final class Site {
     }
 
     boolean hasParameter(Name name) {
- return parameters.containsKey(name.text());
-}
+        return parameters.containsKey(name.text());
+    }
 
     int numberOf(Name name) {
         Index argument = parameters.get(name.text());

@@ -1,6 +1,5 @@
 package org.reachline.model.language.text;
 
-import org.reachline.model.ReactionNames;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Longs;
@@ -10,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClockUnit;
 import org.reachline.model.Diagram;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
@@ -66,7 +66,9 @@ final class BlockDiagram {
 
     /** The net that is made from function blocks would tell their author nothing, so it gives way to their ports and ECCs. */
     private Diagram ofController() {
-        block.outputs.names().forEach(name -> nodes.add(new Diagram.Node("output " + name, Diagram.Shape.PORT, List.of(name))));
+        block.outputs
+                .names()
+                .forEach(name -> nodes.add(new Diagram.Node("output " + name, Diagram.Shape.PORT, List.of(name))));
         for (Member.Transition transition : block.transitions.values()) {
             String name = transition.name().text();
             ReactionNames.enteredState(name).ifPresent(state -> nodes.add(Diagram.place(state, state, "0")));

@@ -1,6 +1,5 @@
 package org.reachline.model.language.text;
 
-import org.reachline.model.SpreadVariable;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Place;
+import org.reachline.model.SpreadVariable;
 import org.reachline.model.Transition;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Reference;
@@ -78,7 +78,9 @@ final class ConfigurationNames {
     Optional<SpreadVariable> spread(Reference path) {
         return signals == null
                 ? Optional.empty()
-                : place(path).map(place -> SpreadVariable.at(place, net)).filter(variable -> !variable.values().isEmpty());
+                : place(path)
+                        .map(place -> SpreadVariable.at(place, net))
+                        .filter(variable -> !variable.values().isEmpty());
     }
 
     Optional<Integer> transition(Reference path) {

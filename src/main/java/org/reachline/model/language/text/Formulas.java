@@ -1,19 +1,19 @@
 package org.reachline.model.language.text;
 
-import org.reachline.model.language.diagnostic.Limit;
 import com.google.common.math.LongMath;
-import java.util.stream.Stream;
-import org.reachline.model.language.syntax.Numeral;
-import org.reachline.model.ReactionNames;
-import org.reachline.model.SpreadVariable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.reachline.model.Formula;
+import org.reachline.model.ReactionNames;
+import org.reachline.model.SpreadVariable;
+import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 
@@ -32,7 +32,7 @@ record Formulas(InstanceScope scope, BiFunction<InstanceScope, Name, Formula> ou
             Expression expression,
             Function<List<Operand>, Formula.Sum> sum,
             Function<Reference, Optional<Formula>> output,
- Function<Reference, Optional<SpreadVariable>> spread) {
+            Function<Reference, Optional<SpreadVariable>> spread) {
         Function<Expression, Formula> inner = part -> flatten(part, sum, output, spread);
         return switch (expression) {
             case Expression.Not not -> new Formula.Not(inner.apply(not.operand()));
@@ -40,7 +40,8 @@ record Formulas(InstanceScope scope, BiFunction<InstanceScope, Name, Formula> ou
                 new Formula.And(and.parts().stream().map(inner).toList());
             case Expression.Or or ->
                 new Formula.Or(or.parts().stream().map(inner).toList());
-            case Expression.Marked(Reference path) when spread.apply(path).isPresent() ->
+            case Expression.Marked(Reference path)
+            when spread.apply(path).isPresent() ->
                 inner.apply(new Expression.Comparison(
                         List.of(path), Formula.Relation.UNEQUAL, List.of(new Numeral(0, path.location()))));
             case Expression.Marked(Reference path) ->
@@ -53,12 +54,16 @@ record Formulas(InstanceScope scope, BiFunction<InstanceScope, Name, Formula> ou
             case Expression.Comparison comparison -> {
                 Formula.Comparison plain = new Formula.Comparison(
                         sum.apply(comparison.left()), comparison.relation(), sum.apply(comparison.right()));
-                List<SpreadVariable> variables = comparison.operands()
-                        .flatMap(operand -> operand instanceof Reference path ? spread.apply(path).stream() : Stream.empty())
+                List<SpreadVariable> variables = comparison
+                        .operands()
+                        .flatMap(operand ->
+                                operand instanceof Reference path ? spread.apply(path).stream() : Stream.empty())
                         .distinct()
                         .toList();
                 Limit.ELEMENTS.check(
-                        variables.stream().mapToLong(variable -> variable.values().size()).reduce(1, LongMath::saturatedMultiply),
+                        variables.stream()
+                                .mapToLong(variable -> variable.values().size())
+                                .reduce(1, LongMath::saturatedMultiply),
                         comparison.left().getFirst().location());
                 yield variables.isEmpty() ? plain.shared() : SpreadVariable.resolve(plain, variables);
             }
@@ -67,7 +72,8 @@ record Formulas(InstanceScope scope, BiFunction<InstanceScope, Name, Formula> ou
 
     private Optional<SpreadVariable> spread(Reference path) {
         return scope.owner(path)
-                .filter(owner -> owner.block.places.names().contains(ReactionNames.READY) && owner.block.places.has(path.last()))
+                .filter(owner ->
+                        owner.block.places.names().contains(ReactionNames.READY) && owner.block.places.has(path.last()))
                 .map(owner -> SpreadVariable.at(
                         owner.place(path.last()),
                         owner.block.places.values().stream()

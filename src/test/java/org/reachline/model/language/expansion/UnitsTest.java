@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.ClockUnit;
-import org.reachline.testing.KnownIssue;
 
 final class UnitsTest {
     private static final String MODEL = """
@@ -51,7 +50,6 @@ final class UnitsTest {
     }
 
     @Test
-    
     void aTimeIsNoIndex() {
         for (String index : new String[] {"2ms", "T", "U"}) {
             String text = "unit 1ms constant T = 1ms  constant U = 2 * T  module M { place p }"

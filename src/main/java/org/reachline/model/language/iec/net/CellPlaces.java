@@ -1,6 +1,5 @@
 package org.reachline.model.language.iec.net;
 
-import org.reachline.model.SpreadVariable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.SpreadVariable;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.StValue;
@@ -67,8 +67,10 @@ final class CellPlaces {
             return places;
         }
         if (shown != null
-                && held.stream().allMatch(value -> value instanceof StValue.Known(long number)
-                        && number >= -SpreadVariable.GREATEST && number <= SpreadVariable.GREATEST)) {
+                && held.stream()
+                        .allMatch(value -> value instanceof StValue.Known(long number)
+                                && number >= -SpreadVariable.GREATEST
+                                && number <= SpreadVariable.GREATEST)) {
             var _ = net.place(net.name(shown, cell.location), 0);
         }
         for (StValue value : held) {

@@ -1,11 +1,11 @@
 package org.reachline.model.language.iec.net;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +24,6 @@ import org.reachline.model.language.iec.run.Behaviour;
 import org.reachline.model.language.iec.run.Case;
 import org.reachline.model.language.iec.run.Cause;
 import org.reachline.model.language.iec.st.Cell;
-import org.reachline.model.language.iec.st.RuntimeFault;
 import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -138,7 +137,8 @@ public final class ControllerNet {
             Map<Cell, StValue> tested = new LinkedHashMap<>(found.reads());
             // At the start, each cell has its initial value.
             tested.keySet()
-                    .removeIf(cell -> cell.isChosen() ? conditionFor(cell).isEmpty() : found.cause() instanceof Cause.Start);
+                    .removeIf(cell ->
+                            cell.isChosen() ? conditionFor(cell).isEmpty() : found.cause() instanceof Cause.Start);
             boolean doesNothing = ports == null
                     && found.cause() instanceof Cause.Arrival
                     && found.writes().isEmpty()
@@ -159,7 +159,8 @@ public final class ControllerNet {
         }
         places.finish();
         if (!stopping.isEmpty()) {
-            var _ = net.transition(net.auxiliary(), net.effect().take(net.ready, 1).put(stopped, 1), stopping, false);
+            var _ = net.transition(
+                    net.auxiliary(), net.effect().take(net.ready, 1).put(stopped, 1), stopping, false);
         }
         if (ports != null) {
             ports.finish(places, checks);
@@ -170,7 +171,10 @@ public final class ControllerNet {
                 places,
                 mayFail
                         ? List.of(net.transition(
-                                net.telling("stays stopped"), net.effect().take(stopped, 1).put(stopped, 1), List.of(), true))
+                                net.telling("stays stopped"),
+                                net.effect().take(stopped, 1).put(stopped, 1),
+                                List.of(),
+                                true))
                         : List.of());
         controller.blocks().stream()
                 .filter(block -> block.kind != Block.Kind.SUBAPPLICATION || block.parent == null)

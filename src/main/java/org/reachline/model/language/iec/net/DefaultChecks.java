@@ -1,6 +1,5 @@
 package org.reachline.model.language.iec.net;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.reachline.model.ReactionNames;
 import org.reachline.model.language.iec.network.Block;
@@ -64,8 +64,12 @@ final class DefaultChecks {
 
     /** A fault stops every block. Steps of the given transitions count as moves, so that this is not reported again for each. */
     void finish(List<Block> blocks, CellPlaces places, List<Name> afterFault) {
-        failing.asMap().forEach((fault, transitions) -> net.transition(
-                net.auxiliary(), net.effect().put(placeOf(fault), 1).when(placeOf(fault), false), transitions, false));
+        failing.asMap()
+                .forEach((fault, transitions) -> net.transition(
+                        net.auxiliary(),
+                        net.effect().put(placeOf(fault), 1).when(placeOf(fault), false),
+                        transitions,
+                        false));
         for (Block block : blocks) {
             if (block.ecc != null) {
                 add(block, block.ecc, places, afterFault);

@@ -1,7 +1,5 @@
 package org.reachline.model.language.iec.net;
 
-import org.reachline.model.language.iec.st.RuntimeFault;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -12,9 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.reachline.model.language.iec.network.ControllerInterface;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
+import org.reachline.model.language.iec.st.RuntimeFault;
 import org.reachline.model.language.iec.st.StValue;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;

@@ -23,8 +23,8 @@ final class BuiltInTypes {
 
     private static final Pattern IO =
             Pattern.compile("(LOGIBUS_)?[IQ][XBWDLE]|(PUBLISH|SUBSCRIBE|CLIENT|SERVER|PUBL|SUBL)(_\\d+){1,2}|.*_HMI");
-    private static final Pattern NUMBERED =
-            Pattern.compile("(AND|OR|XOR|ADD|MUL|E_SPLIT|E_MERGE|E_MUX|PUBLISH|SUBSCRIBE)(?:_BOOL)?_(\\d{1,2})(?:_BOOL)?");
+    private static final Pattern NUMBERED = Pattern.compile(
+            "(AND|OR|XOR|ADD|MUL|E_SPLIT|E_MERGE|E_MUX|PUBLISH|SUBSCRIBE)(?:_BOOL)?_(\\d{1,2})(?:_BOOL)?");
 
     /** Where the block of the type stands. */
     private final Location location;
@@ -71,7 +71,7 @@ final class BuiltInTypes {
             case "E_SPLIT" -> relay(List.of("EI"), numbered("EO", count));
             case "E_MERGE" -> relay(numbered("EI", count), List.of("EO"));
             case "E_MUX" -> multiplexer(count);
-            
+
             case "PUBLISH" -> communication("REQ", numbered("SD_", count), "CNF", List.of());
             case "SUBSCRIBE" -> communication("RSP", List.of(), "IND", numbered("RD_", count));
             default ->

@@ -81,7 +81,9 @@ final class Declarations implements StNames {
     /** Returns none unless all can be worked out. */
     private List<Cell.Range> dimensions(String sizes, XmlNode declaration) {
         List<String> written = Splitter.on(',').trimResults().splitToList(sizes);
-        List<Cell.Range> known = written.stream().flatMap(size -> bounds(size, declaration).stream()).toList();
+        List<Cell.Range> known = written.stream()
+                .flatMap(size -> bounds(size, declaration).stream())
+                .toList();
         return known.size() == written.size() ? known : List.of();
     }
 

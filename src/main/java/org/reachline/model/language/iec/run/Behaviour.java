@@ -1,8 +1,9 @@
 package org.reachline.model.language.iec.run;
 
 import static com.google.common.base.Preconditions.checkState;
-import java.util.HashMap;
+
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -25,7 +26,9 @@ public record Behaviour(Map<Cell, List<StValue>> values, List<Case> cases, List<
         for (Case found : cases) {
             Integer part = numbers.get(found.cause());
             if (part != null) {
-                found.cells().forEach(cell -> checkState(owners.computeIfAbsent(cell, _ -> part).equals(part), "two parts share %s", cell.name));
+                found.cells()
+                        .forEach(cell -> checkState(
+                                owners.computeIfAbsent(cell, _ -> part).equals(part), "two parts share %s", cell.name));
             }
         }
     }

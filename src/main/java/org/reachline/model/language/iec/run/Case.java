@@ -1,10 +1,10 @@
 package org.reachline.model.language.iec.run;
 
 import com.google.common.collect.Streams;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.iec.network.Ecc;
 import org.reachline.model.language.iec.network.Event;
@@ -34,7 +34,8 @@ public record Case(
     Stream<Cell> cells() {
         Stream<Cell> copied = writes.values().stream()
                 .flatMap(value -> value instanceof StValue.Earlier(Cell source) ? Stream.of(source) : Stream.empty());
-        return Streams.concat(reads.keySet().stream(), writes.keySet().stream(), copied).filter(cell -> !cell.isChosen());
+        return Streams.concat(reads.keySet().stream(), writes.keySet().stream(), copied)
+                .filter(cell -> !cell.isChosen());
     }
 
     Case with(Map<Cell, StValue> otherReads, Map<Cell, StValue> otherWrites) {

@@ -57,7 +57,9 @@ abstract class CaseSearch {
         start = new CaseTree(new Cause.Start(), controller.boundary(), budget);
         causes = IndependentParts.of(controller);
         parts = causes.stream()
-                .map(part -> part.stream().map(cause -> new CaseTree(cause, controller.boundary(), budget)).toList())
+                .map(part -> part.stream()
+                        .map(cause -> new CaseTree(cause, controller.boundary(), budget))
+                        .toList())
                 .toList();
         observed.forEach(cell -> values.put(cell, new ArrayList<>()));
     }

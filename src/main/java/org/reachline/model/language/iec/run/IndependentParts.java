@@ -1,19 +1,14 @@
 package org.reachline.model.language.iec.run;
 
-import org.reachline.model.ordering.DisjointSets;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.reachline.model.language.iec.network.Block;
@@ -21,6 +16,7 @@ import org.reachline.model.language.iec.network.Controller;
 import org.reachline.model.language.iec.network.Event;
 import org.reachline.model.language.iec.st.Cell;
 import org.reachline.model.language.iec.st.DataType;
+import org.reachline.model.ordering.DisjointSets;
 
 /** Divides a controller, by its wiring, into parts that share no block and no variable once it has started. */
 final class IndependentParts {
@@ -32,7 +28,9 @@ final class IndependentParts {
     private record Source(Event first, boolean isTimer, List<Event> events) {
         static Source of(Event first, boolean isTimer) {
             List<Event> events = new ArrayList<>();
-            Traverser.<Event>forGraph(IndependentParts::successors).breadthFirst(first).forEach(events::add);
+            Traverser.<Event>forGraph(IndependentParts::successors)
+                    .breadthFirst(first)
+                    .forEach(events::add);
             return new Source(first, isTimer, events);
         }
 
@@ -54,7 +52,8 @@ final class IndependentParts {
                         controller.boundary().eventsIn.keySet().stream().map(event -> Source.of(event, false)),
                         controller.blocks().stream()
                                 .filter(block -> block.timer != null)
-                                .flatMap(timer -> timer.eventOutputs.values().stream().limit(1))
+                                .flatMap(timer ->
+                                        timer.eventOutputs.values().stream().limit(1))
                                 .map(output -> Source.of(output, true)))
                 .toList();
         return groups(sources, Source::touched).stream()
@@ -64,11 +63,15 @@ final class IndependentParts {
 
     private static List<Cause> causesOf(List<Source> part, Controller controller) {
         List<Cause> causes = new ArrayList<>();
-        part.stream().filter(source -> !source.isTimer()).forEach(source -> causes.add(new Cause.Arrival(source.first())));
+        part.stream()
+                .filter(source -> !source.isTimer())
+                .forEach(source -> causes.add(new Cause.Arrival(source.first())));
         for (List<Source> group : groups(part.stream().filter(Source::isTimer).toList(), Source::touchedOrPassed)) {
-            List<Block> timers = group.stream().map(source -> source.first().block).toList();
+            List<Block> timers =
+                    group.stream().map(source -> source.first().block).toList();
             causes.add(new Cause.Expiry(
-                    timers, new Cell(timers.getFirst().path, Cell.Kind.ORDER, DataType.ANY_INT, controller.location())));
+                    timers,
+                    new Cell(timers.getFirst().path, Cell.Kind.ORDER, DataType.ANY_INT, controller.location())));
         }
         return causes;
     }
@@ -83,7 +86,8 @@ final class IndependentParts {
         }
         Map<Integer, List<Source>> groups = new LinkedHashMap<>();
         for (int index = 0; index < sources.size(); index++) {
-            groups.computeIfAbsent(sets.leastWith(index), _ -> new ArrayList<>()).add(sources.get(index));
+            groups.computeIfAbsent(sets.leastWith(index), _ -> new ArrayList<>())
+                    .add(sources.get(index));
         }
         return groups.values();
     }
@@ -92,7 +96,8 @@ final class IndependentParts {
     private static Stream<Object> touchedBy(Event event) {
         Block block = event.block;
         boolean passes = block.kind == Block.Kind.COMPOSITE || block.kind == Block.Kind.SUBAPPLICATION;
-        boolean ownerRuns = block.kind == Block.Kind.ADAPTER && requireNonNull(block.parent).hasAlgorithms();
+        boolean ownerRuns =
+                block.kind == Block.Kind.ADAPTER && requireNonNull(block.parent).hasAlgorithms();
         return Stream.concat(
                 Stream.of(passes ? event : ownerRuns ? requireNonNull(block.parent) : block),
                 Stream.of(block.sources, block.sent, block.variables)

@@ -22,7 +22,9 @@ final class ValueClosure extends CaseSearch {
         visit(start, cell -> List.of(cell.initial), this::addCopies);
         for (int before = -1; before != count(); ) {
             before = count();
-            parts.stream().flatMap(List::stream).forEach(tree -> visit(tree, cell -> requireNonNull(values.get(cell)), this::addCopies));
+            parts.stream()
+                    .flatMap(List::stream)
+                    .forEach(tree -> visit(tree, cell -> requireNonNull(values.get(cell)), this::addCopies));
         }
     }
 

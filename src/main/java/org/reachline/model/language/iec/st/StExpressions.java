@@ -1,6 +1,5 @@
 package org.reachline.model.language.iec.st;
 
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;

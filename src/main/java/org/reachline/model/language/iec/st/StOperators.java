@@ -45,7 +45,8 @@ public final class StOperators {
             Pattern.compile("(?:(?:%s|W?CHAR|L?DATE|L?TOD|L?DT)_)?TO_(?:%s)".formatted(ELEMENTARY, ELEMENTARY));
 
     /** 4diac's functions that write a value as text, or read one from it. */
-    private static final Pattern AS_TEXT = Pattern.compile("(?:(?:%1$s)_)?AS_W?STRING|W?STRING_AS_(?:%1$s)".formatted(ELEMENTARY));
+    private static final Pattern AS_TEXT =
+            Pattern.compile("(?:(?:%1$s)_)?AS_W?STRING|W?STRING_AS_(?:%1$s)".formatted(ELEMENTARY));
 
     /** 4diac's functions that give a time as a number. */
     private static final Pattern IN_UNIT = Pattern.compile("TIME_IN_(S|MS|US|NS)_TO_(U?[DL]INT|LREAL)");
@@ -111,7 +112,7 @@ public final class StOperators {
         }
         DataType type = COMPARISONS.contains(operator) ? DataType.BOOL : operands;
         LongBinaryOperator operation = operation(operator);
-        
+
         StValue absorbing = !type.isBool()
                 ? null
                 : operator.equals("AND") ? StValue.ZERO : operator.equals("OR") ? StValue.ONE : null;
@@ -199,8 +200,11 @@ public final class StOperators {
 
     /** The name must be a {@link #isFunction function}. */
     static StTerm call(String name, List<StTerm> arguments, Location location) {
-        if (OF_REALS.contains(name) || OF_STRINGS.contains(name) || AS_TEXT.matcher(name).matches()) {
-            DataType type = DataType.named(name.equals("TRUNC") ? "truncated REAL" : OF_REALS.contains(name) ? "REAL" : "STRING");
+        if (OF_REALS.contains(name)
+                || OF_STRINGS.contains(name)
+                || AS_TEXT.matcher(name).matches()) {
+            DataType type = DataType.named(
+                    name.equals("TRUNC") ? "truncated REAL" : OF_REALS.contains(name) ? "REAL" : "STRING");
             return untrackedOf(type, type.untracked(), arguments, location);
         }
         String operator = OPERATORS.get(name);

@@ -1,8 +1,8 @@
 package org.reachline.model.language.iec.st;
 
-import java.util.function.Consumer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.model.Location;
 

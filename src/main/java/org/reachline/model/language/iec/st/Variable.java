@@ -11,13 +11,11 @@ import org.reachline.model.Location;
  * @param cells one for a scalar, one for each element of an array, and none if its type is not tracked
  * @param bounds the indices of each dimension of an array, tracked or not; none for a scalar, or if they are not known
  */
-public record Variable(
-        String name, DataType declared, List<Cell> cells, List<Cell.Range> bounds, Location location) {
+public record Variable(String name, DataType declared, List<Cell> cells, List<Cell.Range> bounds, Location location) {
     private static final int LONGEST_ARRAY = 256;
 
     /** An array of several dimensions, or longer than {@value #LONGEST_ARRAY}, is not tracked. */
-    public static Variable of(
-            String name, Cell.Kind kind, DataType type, List<Cell.Range> bounds, Location location) {
+    public static Variable of(String name, Cell.Kind kind, DataType type, List<Cell.Range> bounds, Location location) {
         if (!type.isTracked()) {
             return new Variable(name, type, List.of(), bounds, location);
         }
@@ -42,7 +40,8 @@ public record Variable(
 
     /** Throws {@link RuntimeFault} if an index is outside its bounds. */
     void requireElement(int dimension, long index, Location use) {
-        if (index < bounds.get(dimension).least() || index > bounds.get(dimension).greatest()) {
+        if (index < bounds.get(dimension).least()
+                || index > bounds.get(dimension).greatest()) {
             throw new RuntimeFault(RuntimeFault.Kind.BAD_INDEX, name + " has no element " + index, use);
         }
     }

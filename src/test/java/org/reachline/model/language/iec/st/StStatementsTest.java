@@ -1,10 +1,10 @@
 package org.reachline.model.language.iec.st;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -20,17 +20,22 @@ class StStatementsTest implements StNames {
 
     StStatementsTest() {
         Map.of("N", "INT", "I", "INT", "U", "USINT", "W", "WORD", "B", "BOOL", "D", "TIME", "R", "REAL", "S", "STRING")
-                .forEach((name, type) ->
-                        variables.put(name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), List.of(), START)));
+                .forEach((name, type) -> variables.put(
+                        name, Variable.of(name, Cell.Kind.VARIABLE, DataType.named(type), List.of(), START)));
         for (String array : new String[] {"A", "C"}) {
             variables.put(
-                    array, Variable.of(array, Cell.Kind.VARIABLE, DataType.named("INT"), List.of(new Cell.Range(1, 3)), START));
+                    array,
+                    Variable.of(
+                            array, Cell.Kind.VARIABLE, DataType.named("INT"), List.of(new Cell.Range(1, 3)), START));
         }
         List<Cell.Range> square = List.of(new Cell.Range(0, 2), new Cell.Range(1, 2));
         variables.put("M", Variable.of("M", Cell.Kind.VARIABLE, DataType.named("INT"), square, START));
-        variables.put("F", Variable.of("F", Cell.Kind.VARIABLE, DataType.named("REAL"), List.of(new Cell.Range(1, 3)), START));
         variables.put(
-                "LONG", Variable.of("LONG", Cell.Kind.VARIABLE, DataType.named("INT"), List.of(new Cell.Range(0, 999)), START));
+                "F",
+                Variable.of("F", Cell.Kind.VARIABLE, DataType.named("REAL"), List.of(new Cell.Range(1, 3)), START));
+        variables.put(
+                "LONG",
+                Variable.of("LONG", Cell.Kind.VARIABLE, DataType.named("INT"), List.of(new Cell.Range(0, 999)), START));
     }
 
     @ParameterizedTest

@@ -3,14 +3,13 @@ package org.reachline.compose;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.MarkingProjection;
 import org.reachline.compose.layout.Level;
@@ -32,7 +31,7 @@ public final class ComposedGraph {
     private static final long MOST_SAVED_EDGES = 32 << 20;
 
     private final List<Copy> markings = new ArrayList<>();
-    private final Map<Integer, StateCopies> states = new HashMap<>();
+    private final List<Supplier<CountedCluster>> clusters = new ArrayList<>();
     private final Set<Integer> restored;
     private long edgesLeft;
 
@@ -41,8 +40,6 @@ public final class ComposedGraph {
             return writer.finish(configuration, kind);
         }
     }
-
-    private record StateCopies(Share share, Copy moments, Copy entered) {}
 
     ComposedGraph(SymbolicTask task, Reachability reachability, List<Share> shares, Set<Integer> restored) {
         this.restored = restored;
@@ -89,13 +86,19 @@ public final class ComposedGraph {
         if (edgesLeft < 0) {
             markings.clear();
         }
-        for (SymbolicConfiguration mode : task.modes) {
-            if (mode.layout() instanceof LevelLayout.OfComponents && !restored.contains(mode.index())) {
-                Share share = ConfigurationCounter.addingExits(-1, shares.get(mode.index()), task, mode, reachability);
-                copyStates(task, mode, reachability.entered(mode))
-                        .ifPresent(entered -> copyStates(task, mode, reachability.moments(mode))
-                                .ifPresent(
-                                        moments -> states.put(mode.index(), new StateCopies(share, moments, entered))));
+        for (ClusterCount cluster : reachability.clusters) {
+            SymbolicConfiguration any = cluster.modes.getFirst();
+            if (any.layout() instanceof LevelLayout.OfComponents
+                    && !restored.contains(any.index())
+                    && cluster.modes.stream().anyMatch(mode -> reachability.moments(mode) != Forest.EMPTY)) {
+                List<Supplier<KeptStates>> copies = cluster.modes.stream()
+                        .flatMap(mode -> copyStates(task, reachability, mode, shares.get(mode.index())).stream())
+                        .toList();
+                long work = cluster.work();
+                if (edgesLeft >= 0) {
+                    clusters.add(() -> new CountedCluster(
+                            copies.stream().map(Supplier::get).toList(), work));
+                }
             }
         }
     }
@@ -113,11 +116,9 @@ public final class ComposedGraph {
                 .toList();
     }
 
-    /** Returns nothing for a configuration that was restored, is a plain net or has too large a diagram. */
-    public Optional<KeptStates> states(int configuration) {
-        return Optional.ofNullable(states.get(configuration))
-                .map(own -> new KeptStates(
-                        own.share(), own.moments().finish(), own.entered().finish()));
+    /** Leaves out the clusters that were restored, are a plain net or have too large diagrams. */
+    public Stream<CountedCluster> clusters() {
+        return clusters.stream().map(Supplier::get);
     }
 
     private void copyMarkings(SymbolicTask task, SymbolicConfiguration mode, Kind kind, int set) {
@@ -134,7 +135,35 @@ public final class ComposedGraph {
                 .ifPresent(writer -> markings.add(new Copy(mode.index(), kind, writer)));
     }
 
-    private Optional<Copy> copyStates(SymbolicTask task, SymbolicConfiguration mode, int set) {
+    /** What it returns holds nothing of the forest. */
+    private Optional<Supplier<KeptStates>> copyStates(
+            SymbolicTask task, Reachability reachability, SymbolicConfiguration mode, Share share) {
+        ClusterCount cluster = reachability.clusterOf(mode.index());
+        Optional<Copy> entries = copyMoments(task, mode, reachability.entries(mode));
+        Optional<Copy> moments = copyMoments(task, mode, reachability.moments(mode));
+        Optional<Copy> firstEntries = cluster.firstEntries(mode)
+                .filter(set -> set != reachability.entries(mode))
+                .flatMap(set -> copyMoments(task, mode, set));
+        Optional<Copy> firstMoments = cluster.firstMoments(mode)
+                .filter(set -> set != reachability.moments(mode))
+                .flatMap(set -> copyMoments(task, mode, set));
+        if (edgesLeft < 0) {
+            return Optional.empty();
+        }
+        int index = mode.index();
+        List<int[]> levels = mode.placesByLevel();
+        Share withoutExits = ConfigurationCounter.addingExits(-1, share, task, mode, reachability);
+        return Optional.of(() -> new KeptStates(
+                index,
+                levels,
+                withoutExits,
+                entries.orElseThrow().finish(),
+                moments.orElseThrow().finish(),
+                firstEntries.map(Copy::finish).orElse(null),
+                firstMoments.map(Copy::finish).orElse(null)));
+    }
+
+    private Optional<Copy> copyMoments(SymbolicTask task, SymbolicConfiguration mode, int set) {
         return charge(withClocks(task, mode, set, edgesLeft)).map(writer -> new Copy(mode.index(), Kind.ALL, writer));
     }
 

@@ -52,7 +52,7 @@ final class ComposedSets implements ForwardSets {
     private final Forest forest;
     private final CompositionTuning tuning;
     private final List<Share> shares;
-    /** It tells little if the count was spared by reuse. */
+    /** With that which lemmas have spared. */
     private final long countWork;
 
     private final Map<Integer, TaskSet> sets = new HashMap<>();
@@ -72,7 +72,7 @@ final class ComposedSets implements ForwardSets {
         paths = new SetPaths(task, reachability, preimages, tuning);
         searches = new RememberedSearches(task, tuning.nearWitnessWork());
         sets.put(ALL, preimages.states);
-        countWork = forest.meter.work();
+        countWork = forest.meter.work() + reachability.sparedWork();
         stranded =
                 Suppliers.memoize(() -> new StrandedStates(task, preimages, Math.max(countWork / 4, passWork.get())));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));

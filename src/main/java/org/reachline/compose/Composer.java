@@ -1,7 +1,6 @@
 package org.reachline.compose;
 
 import java.util.List;
-import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Task;
@@ -34,11 +33,11 @@ public final class Composer {
      *     which says nothing about exploring it; or whatever the budget throws
      */
     public Composition compose(Task task, Budget budget) {
-        return compose(task, budget, Map.of());
+        return compose(task, budget, List.of());
     }
 
-    /** Does the same, and does not compute again the states that are known of some configurations. */
-    public Composition compose(Task task, Budget budget, Map<Integer, KeptStates.Known> known) {
+    /** Does the same, and does not compute again what the lemmas of some clusters give. */
+    public Composition compose(Task task, Budget budget, List<CountedCluster.Known> known) {
         if (hasAnytimeWithDeadline(task.model())) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -148,14 +149,14 @@ final class CompositionAttempt {
 
     /** Returns a composition without components, whose work holds only the explored states. */
     Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
-        return run(task, layOut, new Restoration(Map.of()), ClaimSharing.ALONE);
+        return run(task, layOut, new Restoration(List.of(), _ -> {}), ClaimSharing.ALONE);
     }
 
     Composition run(
             Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration, ClaimSharing sharing) {
         CompositionTuning tuning = workshop.tuning();
         try (meter) {
-            List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter), meter);
+            List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter));
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
             running = symbolic;
             Reachability reachability = new Reachability(symbolic, saver);
@@ -167,9 +168,9 @@ final class CompositionAttempt {
             searched = true;
             finished = reachability;
             reachability.saveIfDue();
+            Map<Integer, Share> unchanged = restoration.unchangedShares(reachability);
             List<Share> shares = symbolic.modes.stream()
-                    .map(mode -> restoration
-                            .share(mode)
+                    .map(mode -> Optional.ofNullable(unchanged.get(mode.index()))
                             .map(kept -> ConfigurationCounter.addingExits(1, kept, symbolic, mode, reachability))
                             .orElseGet(() -> ConfigurationCounter.of(symbolic, mode, reachability)))
                     .toList();
@@ -216,7 +217,7 @@ final class CompositionAttempt {
             }
             show(counted, verdicts, untracedLocks);
             var _ = goals.find(tuning);
-            ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());
+            ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, Set.copyOf(unchanged.keySet()));
             Optional<List<Witness>> timeLocks =
                     untracedLocks.filter(List::isEmpty).isPresent()
                             ? untracedLocks

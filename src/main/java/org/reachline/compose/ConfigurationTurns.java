@@ -86,27 +86,38 @@ final class ConfigurationTurns {
 
     /** Gives each configuration a first turn, and further ones until nothing is new. */
     void run(Turn turn) {
-        run(turn, order, ranks);
+        run(turn, order, ranks, order);
+    }
+
+    /** Does the same among some configurations alone. */
+    void runWithin(List<Integer> configurations, Turn turn) {
+        run(turn, order, ranks, configurations);
+    }
+
+    /** Returns where a configuration stands in the order of turns. */
+    int rank(int configuration) {
+        return ranks[configuration];
     }
 
     /** Does the same, but always works on the configuration that is nearest to some goals. */
     void runTowards(IntPredicate goals, Turn turn) {
         ConfigurationTurns back = backwardsFrom(goals);
-        run(turn, back.order, back.ranks);
+        run(turn, back.order, back.ranks, order);
     }
 
-    private void run(Turn turn, List<Integer> order, int[] ranks) {
+    private void run(Turn turn, List<Integer> order, int[] ranks, List<Integer> among) {
         Map<Integer, Set<SymbolicSwitch>> news = new HashMap<>();
-        BitSet due = new BitSet();
-        due.set(0, ranks.length);
-        for (int rank = 0; rank >= 0; rank = due.nextSetBit(0)) {
+        BitSet taking = new BitSet();
+        among.forEach(index -> taking.set(ranks[index]));
+        BitSet due = (BitSet) taking.clone();
+        for (int rank = due.nextSetBit(0); rank >= 0; rank = due.nextSetBit(0)) {
             due.clear(rank);
             Set<SymbolicSwitch> own = Objects.requireNonNullElse(news.remove(rank), Set.of());
             if (turn.take(task.modes.get(order.get(rank)), own)) {
                 for (SymbolicSwitch passage : onward.get(order.get(rank))) {
                     int far = ranks[farEnd.applyAsInt(passage)];
                     news.computeIfAbsent(far, _ -> new LinkedHashSet<>()).add(passage);
-                    due.set(far);
+                    due.set(far, taking.get(far));
                 }
             }
         }

@@ -1,5 +1,8 @@
 package org.reachline.compose;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
 /** Gives a {@link SavedCount} of one attempt to its {@link Budget}, whenever that asks for one and the diagrams allow it. */
@@ -28,7 +31,9 @@ final class CountSaver {
     void save(SymbolicTask task, ToIntFunction<SymbolicConfiguration> moments, boolean complete) {
         savedAll = complete;
         long work = earlierWork + task.forest.meter.work();
+        Map<Integer, List<int[]>> levels = new TreeMap<>();
+        task.modes.forEach(mode -> levels.put(mode.index(), mode.placesByLevel()));
         budget.saveCount(() -> ComposedGraph.copyOf(task, moments)
-                .map(copies -> () -> new SavedCount(layout, work, complete, copies.get())));
+                .map(copies -> () -> new SavedCount(layout, work, complete, levels, copies.get())));
     }
 }

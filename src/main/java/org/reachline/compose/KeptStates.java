@@ -1,21 +1,26 @@
 package org.reachline.compose;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.task.Share;
 import org.reachline.states.markings.MarkingDiagram;
 
 /**
- * All that composition found of one configuration. Each level of the diagrams lists its places twice: for their tokens,
- * and then for their clocks, in the task's longest unit of time.
+ * One configuration's part of a {@link CountedCluster}. Each level of the diagrams lists its places twice: for their tokens, and then
+ * for their clocks, in the task's longest unit of time.
  *
+ * @param levels the places of each level, from the top down
  * @param share without the edges of the switches that leave the task
- * @param entered the states by which the configuration is entered
+ * @param entries all states by which it is entered from outside the cluster, or at the start
+ * @param moments all its moments
+ * @param firstEntries those of the first lemma, or null if they are all entries
+ * @param firstMoments likewise
  */
-public record KeptStates(Share share, MarkingDiagram moments, MarkingDiagram entered) {
-    /**
-     * The same states, as those of a configuration of another task.
-     *
-     * @param share in that task's indexes
-     * @param places for each place of the diagrams, its index there
-     */
-    public record Known(KeptStates states, Share share, int[] places) {}
-}
+public record KeptStates(
+        int configuration,
+        List<int[]> levels,
+        Share share,
+        MarkingDiagram entries,
+        MarkingDiagram moments,
+        @Nullable MarkingDiagram firstEntries,
+        @Nullable MarkingDiagram firstMoments) {}

@@ -1,27 +1,51 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Lists;
 import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.TimeSaturation;
 
-/** Finds all moments of a task, and the states by which each configuration is entered. */
+/**
+ * Finds all moments of a task, and the states by which each configuration is entered. It closes one of the {@link ModeClusters} at a
+ * time. It takes a stored lemma only once it has itself reached all the lemma's entries, so it never holds an unreachable moment.
+ */
 final class Reachability {
     final RetracedPaths paths;
 
     private final SymbolicTask task;
     private final Forest forest;
     private final List<Forest.Root> entered;
+
+    /** Those of {@link #entered} that are the task's start, or come from another cluster. */
+    private final List<Forest.Root> entries;
+
     private final List<Forest.Root> moments;
     private final List<Forest.Root> states;
     private final List<TimeSaturation> closures;
     private final CountHistory history;
     private final CountSaver saver;
+
+    /** In the order of their first turns. */
+    final List<ClusterCount> clusters;
+
+    /** For each configuration, the position of its cluster. */
+    private final int[] clusterPositions;
+
+    /** The positions of the clusters that may have entries beyond their moments. */
+    private final BitSet due = new BitSet();
+
+    /** Whether each cluster's moments are just what its entries lead to, and those make a lemma. Saved moments may be more. */
+    private boolean notesLemmas;
 
     /** Moments that an earlier count has found, until their configuration's first turn takes them in. */
     private final List<Forest.Root> saved;
@@ -32,6 +56,7 @@ final class Reachability {
 
     Reachability(SymbolicTask task, CountSaver saver) {
         this(task, new CountHistory(task.forest, false), saver);
+        notesLemmas = true;
     }
 
     private Reachability(SymbolicTask task, CountHistory history, CountSaver saver) {
@@ -41,12 +66,37 @@ final class Reachability {
         this.history = history;
         paths = new RetracedPaths(task, history);
         entered = task.holdEach(task::start);
+        entries = task.holdEach(task::start);
+        clusters = ModeClusters.of(task.model).stream()
+                .sorted(Comparator.comparingInt(cluster -> Collections.min(Lists.transform(cluster, task.turns::rank))))
+                .map(cluster ->
+                        new ClusterCount(cluster.stream().map(task.modes::get).toList()))
+                .toList();
+        clusterPositions = new int[task.modes.size()];
+        for (int position = 0; position < clusters.size(); position++) {
+            for (SymbolicConfiguration mode : clusters.get(position).modes) {
+                clusterPositions[mode.index()] = position;
+            }
+        }
         moments = task.holdEach(_ -> Forest.EMPTY);
         states = task.holdEach(_ -> Forest.EMPTY);
         saved = task.holdEach(_ -> Forest.EMPTY);
         closures = task.modes.stream()
                 .map(mode -> new TimeSaturation(forest, mode.saturation(), milestonesOf(mode)))
                 .toList();
+    }
+
+    ClusterCount clusterOf(int configuration) {
+        return clusters.get(clusterPositions[configuration]);
+    }
+
+    /** Returns about how much more work the count would have taken without lemmas. */
+    long sparedWork() {
+        return clusters.stream().mapToLong(ClusterCount::sparedWork).sum();
+    }
+
+    int entries(SymbolicConfiguration mode) {
+        return entries.get(mode.index()).get();
     }
 
     int entered(SymbolicConfiguration mode) {
@@ -80,16 +130,15 @@ final class Reachability {
     }
 
     /** Takes all that a configuration has, before {@link #run}. */
-    void restore(SymbolicConfiguration mode, int allEntered, int allMoments) {
-        entered.get(mode.index()).add(allEntered);
-        moments.get(mode.index()).set(allMoments);
-        history.add(mode, allMoments);
-        paths.noteGap();
-        passOn(mode);
+    void restore(SymbolicConfiguration mode, int allMoments) {
+        notesLemmas = false;
+        adopt(mode, allMoments);
+        passOn(mode, _ -> true);
     }
 
     /** Takes some reachable moments of a configuration, before {@link #run}. */
     void beginWith(SymbolicConfiguration mode, int someMoments) {
+        notesLemmas = false;
         saved.get(mode.index()).set(someMoments);
         paths.noteGap();
     }
@@ -126,8 +175,62 @@ final class Reachability {
     }
 
     void run() {
-        task.turns.run(this::extend);
-        task.modes.forEach(this::passOn);
+        due.set(0, clusters.size());
+        due.stream().boxed().toList().forEach(this::reviewDue);
+        while (!due.isEmpty()) {
+            int position = nextDue();
+            ClusterCount cluster = clusters.get(position);
+            cluster.takeLemma(this::hasReached).ifPresentOrElse(lemma -> adopt(cluster, lemma), () -> close(cluster));
+            cluster.modes.forEach(mode -> passOn(mode, this::leavesCluster));
+            reviewDue(position);
+        }
+        task.modes.forEach(mode -> passOn(mode, passage -> !leavesCluster(passage)));
+    }
+
+    private int nextDue() {
+        return Collections.min(
+                due.stream().boxed().toList(),
+                Comparator.comparing(position -> clusters.get(position).precedence(this::hasReached)));
+    }
+
+    private void reviewDue(int position) {
+        due.set(
+                position,
+                clusters.get(position).modes.stream()
+                        .anyMatch(mode -> forest.difference(seeds(mode), moments(mode)) != Forest.EMPTY));
+    }
+
+    private boolean hasReached(SymbolicConfiguration mode, int some) {
+        return forest.difference(forest.difference(some, entered(mode)), moments(mode)) == Forest.EMPTY;
+    }
+
+    /** The union of two closed sets is closed, so none of the lemma's moments needs a step. */
+    private void adopt(ClusterCount cluster, StoredCluster.Lemma lemma) {
+        cluster.noteLemma(forest, lemma.entries(), lemma.moments());
+        cluster.modes.forEach(mode -> adopt(mode, lemma.moments().applyAsInt(mode)));
+    }
+
+    private void adopt(SymbolicConfiguration mode, int closed) {
+        moments.get(mode.index()).add(closed);
+        history.add(mode, moments(mode));
+        paths.noteGap();
+    }
+
+    private void close(ClusterCount cluster) {
+        long begun = forest.meter.work();
+        task.turns.runWithin(Lists.transform(cluster.modes, SymbolicConfiguration::index), this::extend);
+        if (notesLemmas) {
+            cluster.noteLemma(forest, this::entries, this::moments);
+        }
+        cluster.charge(forest.meter.work() - begun);
+    }
+
+    private boolean leavesCluster(SymbolicSwitch passage) {
+        return clusterPositions[passage.source()] != clusterPositions[passage.target()];
+    }
+
+    private int seeds(SymbolicConfiguration mode) {
+        return forest.union(entered(mode), saved.get(mode.index()).get());
     }
 
     /** Searches from the start for the sake of a history, and stops after about this much work. */
@@ -156,15 +259,20 @@ final class Reachability {
         task.forest.forgetResults();
         Reachability again = new Reachability(task, history, CountSaver.NONE);
         search.accept(again);
-        Stream.of(again.entered, again.moments, again.states, again.saved)
+        Stream.of(again.entered, again.entries, again.moments, again.states, again.saved)
                 .flatMap(List::stream)
                 .forEach(Forest.Root::close);
     }
 
-    private void passOn(SymbolicConfiguration mode) {
+    private void passOn(SymbolicConfiguration mode, Predicate<SymbolicSwitch> taken) {
         for (SymbolicSwitch passage : task.leaving(mode)) {
-            if (passage.carry().isPresent()) {
-                entered.get(passage.target()).add(task.cross(passage, moments(mode)));
+            if (passage.carry().isPresent() && taken.test(passage)) {
+                int arriving = task.cross(passage, moments(mode));
+                entered.get(passage.target()).add(arriving);
+                if (leavesCluster(passage)) {
+                    entries.get(passage.target()).add(arriving);
+                    reviewDue(clusterPositions[passage.target()]);
+                }
             }
         }
     }
@@ -173,7 +281,7 @@ final class Reachability {
     private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
         int arriving = news.stream()
                 .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
-                .reduce(forest.union(entered(mode), saved.get(mode.index()).get()), forest::union);
+                .reduce(seeds(mode), forest::union);
         saved.get(mode.index()).set(Forest.EMPTY);
         int known = moments(mode);
         if (forest.difference(arriving, known) == Forest.EMPTY) {

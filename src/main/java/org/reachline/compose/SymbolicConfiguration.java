@@ -48,6 +48,12 @@ record SymbolicConfiguration(
         return whole;
     }
 
+    List<int[]> placesByLevel() {
+        return layout.levels().stream()
+                .map(level -> Ints.toArray(level.places()))
+                .toList();
+    }
+
     int[] declared() {
         return new int[layout.levels().size()];
     }

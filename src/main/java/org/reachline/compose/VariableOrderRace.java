@@ -1,8 +1,11 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +47,7 @@ final class VariableOrderRace {
     private static final int COMPONENTS_HANDICAP = 8;
     private static final int AFRESH_HANDICAP = 4;
     private static final double SLOWEST_FIRST_LEAD = 1.3;
+    private static final int KNOWN_WORK_FACTOR = 2;
     private static final int HUB_HANDICAP = 24;
     private static final double HUB_LEAD = 3;
 
@@ -55,7 +59,7 @@ final class VariableOrderRace {
     private final List<ComponentUse> components = new ArrayList<>();
     private final TaskLayouts layouts;
     private final Standings standings = new Standings();
-    private Map<Integer, KeptStates.Known> known;
+    private List<CountedCluster.Known> known;
 
     /** What an earlier composition had found in the favourite's layout. */
     private @Nullable SavedCount saved;
@@ -85,7 +89,7 @@ final class VariableOrderRace {
         }
     }
 
-    VariableOrderRace(Task task, Workshop workshop, Budget budget, Map<Integer, KeptStates.Known> known) {
+    VariableOrderRace(Task task, Workshop workshop, Budget budget, List<CountedCluster.Known> known) {
         this.known = known;
 
         scale = TimeScale.of(task.model());
@@ -94,16 +98,27 @@ final class VariableOrderRace {
         this.budget = budget;
         layouts = new TaskLayouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
-        nextChallenge = workshop.tuning().challengeWork();
+        nextChallenge = Math.max(workshop.tuning().challengeWork(), KNOWN_WORK_FACTOR * knownWork());
         nextRaceAfresh = nextChallenge;
-        nextKnockout = LongMath.saturatedMultiply(nextChallenge, KNOCKOUT_LATER);
+        nextKnockout = Math.max(
+                nextChallenge, LongMath.saturatedMultiply(workshop.tuning().challengeWork(), KNOCKOUT_LATER));
         budget.savedCount().ifPresent(this::goOnFrom);
+    }
+
+    /** Returns what the known clusters have cost. Their order has stood its trials for as long. */
+    private long knownWork() {
+        Map<Integer, Long> byCluster = new HashMap<>();
+        known.forEach(cluster -> byCluster.merge(
+                Collections.min(Lists.transform(cluster.matches(), CountedCluster.Match::configuration)),
+                cluster.counted().work(),
+                Math::max));
+        return byCluster.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Its layout has won the trials that were due until then, so those are not repeated. */
     private void goOnFrom(SavedCount count) {
         saved = count;
-        known = Map.of();
+        known = List.of();
         favourite = count.layout();
         begun = true;
         nextChallenge = Math.max(nextChallenge, LongMath.saturatedMultiply(count.work(), COMPONENTS_INTERVAL_GROWTH));
@@ -202,7 +217,7 @@ final class VariableOrderRace {
     }
 
     private Restoration newRestoration() {
-        return saved == null ? new Restoration(known) : new Restoration(saved);
+        return saved == null ? new Restoration(known, budget::unchanged) : new Restoration(saved);
     }
 
     private ClaimSharing scaledSharing() {
@@ -226,7 +241,7 @@ final class VariableOrderRace {
         if (leader != favourite) {
             favourite = leader;
             // Known states would bring their own order back.
-            known = Map.of();
+            known = List.of();
             saved = null;
             throw new Dismissed();
         }
@@ -252,7 +267,7 @@ final class VariableOrderRace {
             @Override
             public void interim(Outcome outcome, List<ComponentUse> used) {
                 if (outcome.undecidedClaims() < attempt.undecidedClaims()) {
-                    known = Map.of();
+                    known = List.of();
                 }
             }
 
@@ -261,8 +276,8 @@ final class VariableOrderRace {
                 return scaledSharing();
             }
         };
-        if (tried(() -> new VariableOrderRace(task, workshop, brief, Map.of()).run()) != null || known.isEmpty()) {
-            known = Map.of();
+        if (tried(() -> new VariableOrderRace(task, workshop, brief, List.of()).run()) != null || known.isEmpty()) {
+            known = List.of();
             throw new Dismissed();
         }
     }
@@ -294,7 +309,7 @@ final class VariableOrderRace {
         if (work >= nextChallenge) {
             boolean first = nextChallenge == workshop.tuning().challengeWork();
             nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
-            int withHub = first && known.isEmpty() ? leaderWithHubOnTop(attempt) : favourite;
+            int withHub = first ? leaderWithHubOnTop(attempt) : favourite;
             if (withHub != favourite) {
                 // Other layouts often lead this one early and lose in the end, so it meets no knockout.
                 nextKnockout = Long.MAX_VALUE;

@@ -38,7 +38,7 @@ class CountRetracerTest {
             if (seed % 3 == 0) {
                 Reachability stored = new Reachability(task);
                 stored.run();
-                task.modes.forEach(mode -> reachability.restore(mode, stored.entered(mode), stored.moments(mode)));
+                task.modes.forEach(mode -> reachability.restore(mode, stored.moments(mode)));
             }
             reachability.run();
             for (State goal : new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT)

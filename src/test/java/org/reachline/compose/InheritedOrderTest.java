@@ -3,7 +3,7 @@ package org.reachline.compose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import java.util.Map;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -13,6 +13,7 @@ import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
@@ -29,8 +30,12 @@ final class InheritedOrderTest {
     @Test
     void theOrderOfKnownStatesCostsOnlyAFewTimesTheWorkOfAFreshStart() {
         Task yesterday = line(0);
-        KeptStates setup =
-                composer.compose(yesterday, _ -> {}).graph().states(0).orElseThrow();
+        CountedCluster setup = composer.compose(yesterday, _ -> {})
+                .graph()
+                .clusters()
+                .findFirst()
+                .orElseThrow();
+        Share share = setup.configurations().getFirst().share();
         int[] places = IntStream.range(
                         0,
                         yesterday.model().configurations().getFirst().places().size())
@@ -42,7 +47,7 @@ final class InheritedOrderTest {
         Outcome warm = composer.compose(
                         line(PAIRS / 2),
                         _ -> assertThat(polls.decrementAndGet()).isPositive(),
-                        Map.of(0, new KeptStates.Known(setup, setup.share(), places)))
+                        List.of(new CountedCluster.Known(setup, List.of(new CountedCluster.Match(0, places, share)))))
                 .outcome();
 
         assertThat(warm.shares()).isEqualTo(fresh.shares());

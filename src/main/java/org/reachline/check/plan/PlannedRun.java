@@ -19,7 +19,6 @@ import org.reachline.check.Failures;
 import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
-import org.reachline.compose.Budget;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
@@ -247,7 +246,7 @@ final class PlannedRun implements TaskRun {
     }
 
     /** Says that the calling thread composes from now on. */
-    Budget beginComposing(Task task, CountCheckpoints checkpoints) {
+    ComposingBudget beginComposing(Task task, CountCheckpoints checkpoints) {
         ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
         if (options.method() == CheckOptions.Method.AUTO
                 && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
@@ -33,7 +34,7 @@ final class StoredResults implements AutoCloseable {
     private static final byte[] GRAPH = "graph 5 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COMPOSED = "composed 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] LEMMAS = "lemmas 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COUNT = "count 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
@@ -42,7 +43,7 @@ final class StoredResults implements AutoCloseable {
     private final WriteBehind store;
     private final StoredVerdicts verdicts;
 
-    /** For graphs and stages. */
+    /** For graphs, lemmas and counts. */
     private final Store pieces;
 
     StoredResults(Store store) {
@@ -83,7 +84,7 @@ final class StoredResults implements AutoCloseable {
         return pieces.getLatest(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
     }
 
-    /** Runs work that ends in {@link #storeGraph} or {@link #storeStage}, and that closing waits for. */
+    /** Runs work that ends in {@link #storeGraph} or {@link #storeLemmas}, and that closing waits for. */
     void inBackground(Runnable work) {
         store.execute(work);
     }
@@ -113,13 +114,13 @@ final class StoredResults implements AutoCloseable {
         pieces.put(Bytes.concat(COMPOSED, dynamics.bytes()), new byte[0]);
     }
 
-    Optional<StageReuse.KeptStage> stage(Stage stage) {
-        return pieces.get(Bytes.concat(STAGE, stage.key())).map(bytes -> Cbor.read(bytes, StageReuse.KeptStage.class));
+    Optional<StoredLemmas.Value> lemmas(ClusterKey cluster, int slot) {
+        return pieces.get(lemmasKey(cluster, slot)).map(bytes -> Cbor.read(bytes, StoredLemmas.Value.class));
     }
 
     /** Blocks until it is stored. */
-    void storeStage(Stage stage, StageReuse.KeptStage kept) {
-        pieces.put(Bytes.concat(STAGE, stage.key()), Cbor.write(kept));
+    void storeLemmas(ClusterKey cluster, int slot, StoredLemmas.Value value) {
+        pieces.put(lemmasKey(cluster, slot), Cbor.write(value));
     }
 
     /** Returns the latest progress of a composition of this very task. */
@@ -155,6 +156,10 @@ final class StoredResults implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private static byte[] lemmasKey(ClusterKey cluster, int slot) {
+        return Bytes.concat(LEMMAS, Ints.toByteArray(slot), cluster.bytes());
     }
 
     private static byte[] moduleKey(long hash) {

@@ -15,7 +15,7 @@ import org.reachline.check.Source;
 import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
 import org.reachline.compose.Composition;
-import org.reachline.compose.KeptStates;
+import org.reachline.compose.CountedCluster;
 import org.reachline.compose.SavedCount;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.model.Claim;
@@ -39,7 +39,6 @@ final class TaskAnswerer {
     private final StoredResults results;
     private final Composer composer;
     private final GraphReuse graphs;
-    private final StageReuse stages;
     private final WholeGraphs wholeGraphs;
     private final long leastKeptMillis;
     private final Executor planners;
@@ -54,7 +53,6 @@ final class TaskAnswerer {
         this.results = results;
         this.composer = composer;
         this.graphs = graphs;
-        stages = new StageReuse(results);
         this.wholeGraphs = wholeGraphs;
         this.leastKeptMillis = leastKeptMillis;
         this.planners = planners;
@@ -87,14 +85,16 @@ final class TaskAnswerer {
         CompletableFuture<Optional<Answer>> stored =
                 CompletableFuture.supplyAsync(() -> remainder(task, options).stored(), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
+        StoredLemmas lemmas = new StoredLemmas(results, decoded, planners);
         try {
-            Answer answer = answer(task, decoded, options, run);
+            Answer answer = answer(task, decoded, options, run, lemmas);
             if (answer.outcome().complete()) {
                 // A time limit may fall while the store is at work.
                 run.showInterim(answer);
             }
             return stored.join().orElseGet(() -> {
-                var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
+                var _ = OptionalWork.run(
+                        "storing an answer", () -> keep(task, decoded, answer, keepGraph, run, lemmas));
                 return answer;
             });
         } catch (RuntimeException failure) {
@@ -112,14 +112,14 @@ final class TaskAnswerer {
         }
     }
 
-    private Answer answer(byte[] bytes, Task task, CheckOptions options, PlannedRun run) {
+    private Answer answer(byte[] bytes, Task task, CheckOptions options, PlannedRun run, StoredLemmas lemmas) {
         CompletableFuture<Optional<SavedCount>> saved =
                 run.role.composes() || options.method() == CheckOptions.Method.COMPOSE
                         ? CompletableFuture.supplyAsync(
                                 () -> OptionalWork.attempt("a saved composition", () -> results.count(bytes)), planners)
                         : CompletableFuture.completedFuture(Optional.empty());
-        Function<Map<Integer, KeptStates.Known>, Answer> compose =
-                known -> composeFrom(known, saved.join(), bytes, task, run);
+        Function<List<CountedCluster.Known>, Answer> compose =
+                known -> composeFrom(known, saved.join(), bytes, task, run, lemmas);
         CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(
                 () -> OptionalWork.attempt(
                                 "the names of changed modules",
@@ -127,9 +127,9 @@ final class TaskAnswerer {
                         .orElse(Map.of()),
                 planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose.apply(Map.of());
+            case COMPOSE -> compose.apply(List.of());
             case EXPLORE, WORDS, ZONES, DIAGRAMS -> run.explore();
-            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run, compose);
+            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run, lemmas, compose);
         };
         Map<String, Long> newModules = lookUp.join();
         judged(task, answer);
@@ -161,7 +161,8 @@ final class TaskAnswerer {
         return answer;
     }
 
-    private void keep(byte[] task, Task decoded, Answer answer, boolean keepGraph, PlannedRun run) {
+    private void keep(
+            byte[] task, Task decoded, Answer answer, boolean keepGraph, PlannedRun run, StoredLemmas lemmas) {
         Outcome outcome = answer.outcome();
         if (!outcome.knowsTimeLocks()
                 && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
@@ -183,14 +184,22 @@ final class TaskAnswerer {
             Executor writer = work -> thread.execute(() -> OptionalWork.run("keeping a graph", work));
             Supplier<List<MarkingDiagram>> markings = run.markings();
             writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
-            run.composedGraph().ifPresent(graph -> writer.execute(() -> stages.keep(decoded, graph)));
+            run.composedGraph().ifPresent(graph -> writer.execute(() -> lemmas.keep(graph, outcome.verdicts())));
         }
     }
 
     private Answer answerUnlessKept(
-            Task task, CheckOptions options, PlannedRun run, Function<Map<Integer, KeptStates.Known>, Answer> compose) {
-        Supplier<Map<Integer, KeptStates.Known>> knownStates =
-                run.role.composes() ? stages.lookUp(task, planners) : Map::of;
+            Task task,
+            CheckOptions options,
+            PlannedRun run,
+            StoredLemmas lemmas,
+            Function<List<CountedCluster.Known>, Answer> compose) {
+        Supplier<List<CountedCluster.Known>> knownStates = run.role.composes()
+                ? CompletableFuture.supplyAsync(
+                        () -> OptionalWork.attempt("stored lemmas", () -> Optional.of(lemmas.known()))
+                                .orElse(List.of()),
+                        planners)::join
+                : List::of;
         Supplier<Answer> method = () -> run.role.composes() ? compose.apply(knownStates.get()) : search(task, run);
         if (options.keepGraph() && !isKeptWhole(task)) {
             return method.get();
@@ -246,13 +255,19 @@ final class TaskAnswerer {
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
     private Answer composeFrom(
-            Map<Integer, KeptStates.Known> known, Optional<SavedCount> saved, byte[] bytes, Task task, PlannedRun run) {
+            List<CountedCluster.Known> known,
+            Optional<SavedCount> saved,
+            byte[] bytes,
+            Task task,
+            PlannedRun run,
+            StoredLemmas lemmas) {
         saved.ifPresent(count -> LoggerFactory.getLogger(TaskAnswerer.class)
                 .info(
                         "A composition goes on from a saved count that is {}",
                         count.complete() ? "complete" : "partial"));
-        Budget budget = run.beginComposing(
+        ComposingBudget budget = run.beginComposing(
                 task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
+        budget.takeVerdictsFrom(lemmas::verdictsIfUnchanged);
         try {
             return compose(task, known, run, budget);
         } catch (RuntimeException | VirtualMachineError failure) {
@@ -262,11 +277,11 @@ final class TaskAnswerer {
                 throw failure;
             }
             Defects.note("a composition from stored states", failure);
-            return compose(task, Map.of(), run, budget);
+            return compose(task, List.of(), run, budget);
         }
     }
 
-    private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
+    private Answer compose(Task task, List<CountedCluster.Known> known, PlannedRun run, Budget budget) {
         Composition composition = composer.compose(task, budget, known);
         Outcome outcome = run.shared.addedTo(composition.outcome());
         PathCheck.verify(task, outcome);

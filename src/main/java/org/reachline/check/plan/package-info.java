@@ -3,7 +3,7 @@
  *
  * <p>{@code Planner} is the way in. Reuse has several grains, and the coarsest that fits is taken: a whole result
  * ({@code StoredResults}), single verdicts ({@code StoredVerdicts}), the reachable markings ({@code GraphReuse}), all
- * states ({@code WholeGraphs}), and some of a composed task's configurations ({@code StageReuse}). The markings suffice
+ * states ({@code WholeGraphs}), and lemmas on a composed task's clusters of modes ({@code StoredLemmas}). The markings suffice
  * for invariants and the guards of switches, since those read no clock. {@code TaskHistory} only says which method to
  * begin with.
  *

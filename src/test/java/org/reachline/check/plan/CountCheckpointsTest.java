@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.reachline.compose.SavedCount;
 import org.reachline.explore.InterruptedAttemptException;
 
 class CountCheckpointsTest {
-    private static final SavedCount COUNT = new SavedCount(0, 1, false, List.of());
+    private static final SavedCount COUNT = new SavedCount(0, 1, false, Map.of(), List.of());
 
     private final List<SavedCount> stored = new ArrayList<>();
     private final List<Runnable> background = new ArrayList<>();

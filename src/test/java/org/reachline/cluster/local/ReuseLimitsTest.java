@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
+import org.reachline.check.Source;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.KnownIssue;
@@ -16,26 +18,25 @@ final class ReuseLimitsTest {
     private static final long AMPLE_BYTES = 1 << 28;
     private static final CheckOptions KEEPING_AN_EXPLORED_GRAPH =
             new CheckOptions(true, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+    private static final CheckOptions KEEPING_A_COMPOSED_GRAPH =
+            new CheckOptions(true, CheckOptions.Method.COMPOSE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
 
     @TempDir
     Path folder;
 
-    /** Composition declines the lamp, so the states that are explored measure all work. */
     @Test
-    @KnownIssue(because = "the edited configuration is explored whole", failsWith = "states explored with a warm store")
-    void unchangedModulesSaveMostWorkAfterAnEditToATimer() {
-        String line = """
-                module Order { place todo = 20, done  anytime transition make : todo -> done }
-                module Lamp(time) { place lit = 1, dark  anytime transition dim : lit[1, time] -> dark }
-                configuration C { instance a : Order  instance b : Order  instance c : Order  instance lamp : Lamp(%d) }
-                allow no_standstill
-                """;
-        check("warm", line.formatted(3), CheckOptions.DEFAULT, AMPLE_BYTES);
+    void anEditToATimerOfOneProductCountsOnlyThatProductAgain() {
+        check("warm", twoProducts(3), KEEPING_A_COMPOSED_GRAPH, AMPLE_BYTES);
 
-        long warm = statesExplored("warm", line.formatted(4));
-        long cold = statesExplored("cold", line.formatted(4));
+        Result.Complete warm = check("warm", twoProducts(4), CheckOptions.DEFAULT, AMPLE_BYTES);
+        Result.Complete cold = check("cold", twoProducts(4), CheckOptions.DEFAULT, AMPLE_BYTES);
 
-        assertThat(warm).as("states explored with a warm store").isLessThan(cold / 2);
+        assertThat(warm.states()).isEqualTo(cold.states());
+        assertThat(warm.edges()).isEqualTo(cold.edges());
+        assertThat(warm.configurations())
+                .filteredOn(mode -> mode.reuse().source() == Source.STORED)
+                .extracting(ConfigurationResult::name)
+                .containsExactlyInAnyOrder("Change", "Bus");
     }
 
     @Test
@@ -83,6 +84,22 @@ final class ReuseLimitsTest {
         assertThat(statesExplored("data", shifts + "property next : c.broken leads to c.idle or a.broken within 20"))
                 .as("states explored again")
                 .isZero();
+    }
+
+    /** Each product leads to the other, and has far too many states to be explored. */
+    private static String twoProducts(int vanTime) {
+        return """
+                module Tool { place sharp = 1, worn  transition wear : sharp[2, 5] -> worn }
+                module Station(time) { input condition blocked  output condition full = busy  place idle = 1, busy
+                  transition start : idle[1, 3] -> busy when not blocked  transition finish : busy[time, 5] -> idle }
+                configuration Change { instance tool : Tool }
+                configuration Bus { instance tool : Tool  for k in 1..12 { instance s[k] : Station(2) }
+                  for k in 2..12 { connect s[k].full -> s[k - 1].blocked } }
+                configuration Van extends Bus { instance s[1] : Station(%d) }
+                initial Change
+                switch bus : Change -> Bus keep tool  switch busDone : Bus -> Change keep tool
+                switch van : Change -> Van keep tool  switch vanDone : Van -> Change keep tool
+                """.formatted(vanTime);
     }
 
     private long statesExploredForANewInvariant(long firstMemoryBytes) {

@@ -1,0 +1,120 @@
+package org.reachline.compose;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Streams;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.model.task.Share;
+import org.reachline.states.markings.MarkingDiagram;
+
+/** A {@link CountedCluster} in one attempt's forest. It loads each diagram when that is first needed, and holds it until it is closed. */
+final class StoredCluster implements AutoCloseable {
+    private final SymbolicTask task;
+    private final CountedCluster.Known known;
+
+    /** For each of the task's configurations in the cluster, its position in {@link #known}. */
+    private final Map<Integer, Integer> positions = new HashMap<>();
+
+    private final IdentityHashMap<MarkingDiagram, Forest.Root> loaded = new IdentityHashMap<>();
+
+    /** Within the cluster, the entries lead to exactly the moments. Neither function tidies the forest. */
+    record Lemma(
+            ToIntFunction<SymbolicConfiguration> entries, ToIntFunction<SymbolicConfiguration> moments, long work) {}
+
+    StoredCluster(SymbolicTask task, CountedCluster.Known known) {
+        this.task = task;
+        this.known = known;
+        known.matches().forEach(match -> positions.put(match.configuration(), positions.size()));
+    }
+
+    /** Returns the task's indexes of the places on each level of each configuration, from the top down. */
+    static Map<Integer, List<int[]>> levelsOf(CountedCluster.Known known) {
+        Map<Integer, List<int[]>> levels = new TreeMap<>();
+        Streams.forEachPair(
+                known.counted().configurations().stream(),
+                known.matches().stream(),
+                (kept, match) -> levels.put(
+                        match.configuration(),
+                        kept.levels().stream()
+                                .map(places -> Arrays.stream(places)
+                                        .map(place -> match.places()[place])
+                                        .toArray())
+                                .toList()));
+        return levels;
+    }
+
+    /** Whether it is this very cluster, on the levels that the task has now. Nothing else may be asked of one that is not. */
+    boolean fits(List<SymbolicConfiguration> cluster) {
+        Map<Integer, List<int[]>> levels = levelsOf(known);
+        return levels.size() == cluster.size()
+                && cluster.stream()
+                        .allMatch(mode ->
+                                levels.containsKey(mode.index()) && PackedSets.fit(levels.get(mode.index()), mode));
+    }
+
+    /** Returns the lemma with all entries, and then the first one. */
+    List<Lemma> lemmas() {
+        return List.of(
+                lemma(KeptStates::entries, KeptStates::moments),
+                lemma(
+                        kept -> requireNonNullElse(kept.firstEntries(), kept.entries()),
+                        kept -> requireNonNullElse(kept.firstMoments(), kept.moments())));
+    }
+
+    /**
+     * Returns the stored counts if the cluster has the very moments and states that it had. Equal moments give equal states but for the
+     * entries. So all earlier states are states now if the earlier entries are, and an equal number then leaves no others.
+     */
+    Optional<Map<Integer, Share>> sharesIfUnchanged(Reachability finished) {
+        Map<Integer, Share> shares = new HashMap<>();
+        for (CountedCluster.Match match : known.matches()) {
+            SymbolicConfiguration mode = task.modes.get(match.configuration());
+            task.forest.tidy();
+            int states = finished.states(mode);
+            if (!task.counter.size(states).equals(match.share().states())
+                    || task.forest.difference(set(mode, KeptStates::entries), states) != Forest.EMPTY
+                    || set(mode, KeptStates::moments) != finished.moments(mode)) {
+                return Optional.empty();
+            }
+            shares.put(mode.index(), match.share());
+        }
+        return Optional.of(shares);
+    }
+
+    CountedCluster.Known known() {
+        return known;
+    }
+
+    @Override
+    public void close() {
+        loaded.values().forEach(Forest.Root::close);
+        loaded.clear();
+    }
+
+    private Lemma lemma(Function<KeptStates, MarkingDiagram> entries, Function<KeptStates, MarkingDiagram> moments) {
+        return new Lemma(
+                mode -> set(mode, entries),
+                mode -> set(mode, moments),
+                known.counted().work());
+    }
+
+    private int set(SymbolicConfiguration mode, Function<KeptStates, MarkingDiagram> part) {
+        int position = requireNonNull(positions.get(mode.index()));
+        int[] places = known.matches().get(position).places();
+        return loaded.computeIfAbsent(
+                        part.apply(known.counted().configurations().get(position)),
+                        diagram -> task.forest.hold(PackedSets.load(task.forest, mode, diagram, places)
+                                .orElseThrow()))
+                .get();
+    }
+}

@@ -129,7 +129,9 @@ Names were paired only if nothing else differed. So a renamed instance beside a 
 
 The guess need not be right. The renamed OLD must itself pass as a revision that only renames, and is then checked like any model, mostly from the store. So whatever passes now would have passed as two revisions.
 That test matters: an invariant called `AG` that is renamed to `EF` would otherwise rewrite the formulas too.
-The guess is narrow on purpose. A mode that is replaced by one with other contents stays "no longer checked", and a name that the model also uses for something else is not followed.
+The guess is narrow on purpose. A mode that is replaced by one with other contents stays "no longer checked", and an old name that the model still uses for something else is not followed.
+
+**Wrong guess:** that a new name is new to the whole text. The first try on the factory line renamed `vgr` to `robot`, which an input was already called. The mode that was renamed with it then went unpaired too.
 
 ## No verdict under a short time limit
 

@@ -13,6 +13,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +22,12 @@ import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.text.Definition;
 import org.reachline.model.language.text.Definitions;
 
 /**
- * A guess at the names that a revision has changed. A name that only the old text has is paired with one that only the new text has, if both
+ * A guess at the names that a revision has changed. A name that only the old text has is paired with a newly declared one, if both
  * are declared in the same place and in the same words. Nothing here shows that the renamed text means the same. Immutable.
  *
  * @param names the new names by the old ones
@@ -41,20 +41,42 @@ public record Renaming(Map<String, String> names) {
     private static final Pattern DECLARATION = Pattern.compile(
             "(?:instance|place|transition|invariant|property|switch|(?:input|output) \\w+) (" + WORD + ")");
 
+    /** A declaration that holds other new names may match only once those are paired, as a configuration does after its instances. */
+    private static final int ROUNDS = 3;
+
+    /** @param block the title of the one that it stands in, or the keyword of a module or configuration */
+    private record Declared(String block, String name, List<String> statements) {
+        List<String> path() {
+            return List.of(block, name);
+        }
+    }
+
     /** Both models must be valid. */
     public static Renaming between(Sources old, Definitions oldText, Sources revised, Definitions revisedText) {
         Set<String> oldWords = wordsOf(old);
         Set<String> newWords = wordsOf(revised);
-        ListMultimap<String, String> went = byDeclaration(oldText, Sets.difference(oldWords, newWords));
-        ListMultimap<String, String> came = byDeclaration(revisedText, Sets.difference(newWords, oldWords));
+        Set<String> gone = Sets.difference(oldWords, newWords).immutableCopy();
+        Set<String> come = Sets.difference(newWords, oldWords).immutableCopy();
+        List<Declared> before = gone.isEmpty() ? List.of() : declarationsOf(oldText);
+        Set<List<String>> oldNames = before.stream().map(Declared::path).collect(toSet());
+        List<Declared> went = before.stream().filter(one -> gone.contains(one.name)).toList();
+        List<Declared> came = went.isEmpty()
+                ? List.of()
+                : declarationsOf(revisedText).stream()
+                        .filter(one -> newWords.contains(one.name) && !oldNames.contains(one.path()))
+                        .toList();
         BiMap<String, String> names = HashBiMap.create();
-        for (String declaration : went.keySet()) {
-            if (went.get(declaration).size() == came.get(declaration).size()) {
-                Streams.forEachPair(went.get(declaration).stream(), came.get(declaration).stream(), (from, to) -> {
-                    if (!names.containsValue(to)) {
-                        names.putIfAbsent(from, to);
-                    }
-                });
+        for (int round = 0; round < ROUNDS; round++) {
+            ListMultimap<String, String> from = byWording(went, gone, names);
+            ListMultimap<String, String> to = byWording(came, come, Maps.asMap(names.values(), name -> name));
+            for (String wording : from.keySet()) {
+                if (from.get(wording).size() == to.get(wording).size()) {
+                    Streams.forEachPair(from.get(wording).stream(), to.get(wording).stream(), (was, is) -> {
+                        if (!names.containsValue(is)) {
+                            names.putIfAbsent(was, is);
+                        }
+                    });
+                }
             }
         }
         return new Renaming(names);
@@ -78,30 +100,48 @@ public record Renaming(Map<String, String> names) {
                 .toList();
     }
 
-    /** Lists those of some words that a text declares, by their declaration, in which all those words are blanked out. */
-    private static ListMultimap<String, String> byDeclaration(Definitions text, Set<String> words) {
-        UnaryOperator<String> blanked = line -> replaceWords(line, word -> words.contains(word) ? "?" : word);
+    /** Lists the names that are not yet paired by the wording of their declaration, in which that name and all unpaired words are blanks. */
+    private static ListMultimap<String, String> byWording(
+            List<Declared> declarations, Set<String> unshared, Map<String, String> paired) {
         ListMultimap<String, String> names = LinkedListMultimap.create();
-        Map<String, Definition> blocks = Maps.newLinkedHashMap(Map.of("", text.outside()));
-        text.blocks().forEach((title, block) -> {
-            blocks.put(title.keyword() + " " + title.name(), block);
-            if (words.contains(title.name())) {
-                Stream<String> body = statementsOf(block).map(blanked).sorted();
-                names.put(body.collect(joining("\n", title.keyword() + "\n", "")), title.name());
+        for (Declared one : declarations) {
+            if (!paired.containsKey(one.name)) {
+                UnaryOperator<String> spelling =
+                        word -> paired.getOrDefault(word, unshared.contains(word) || word.equals(one.name) ? "?" : word);
+                names.put(
+                        one.statements.stream()
+                                .map(statement -> replaceWords(one.block + ": " + statement, spelling))
+                                .sorted()
+                                .collect(joining("\n")),
+                        one.name);
             }
-        });
-        blocks.forEach((title, block) -> statementsOf(block).forEach(statement -> {
-            Matcher declared = DECLARATION.matcher(statement);
-            if (declared.lookingAt() && words.contains(declared.group(1))) {
-                names.put(blanked.apply(title + ": " + statement), declared.group(1));
-            }
-        }));
+        }
         return names;
     }
 
-    private static Stream<String> statementsOf(Definition block) {
+    private static List<Declared> declarationsOf(Definitions text) {
+        List<Declared> all = new ArrayList<>();
+        addMembers("", statementsOf(text.outside()), all);
+        text.blocks().forEach((title, block) -> {
+            List<String> body = statementsOf(block);
+            all.add(new Declared(title.keyword(), title.name(), body));
+            addMembers(title.keyword() + " " + title.name(), body, all);
+        });
+        return all;
+    }
+
+    private static void addMembers(String block, List<String> statements, List<Declared> all) {
+        for (String statement : statements) {
+            Matcher declared = DECLARATION.matcher(statement);
+            if (declared.lookingAt()) {
+                all.add(new Declared(block, declared.group(1), List.of(statement)));
+            }
+        }
+    }
+
+    private static List<String> statementsOf(Definition block) {
         return block.statements().apply(ImmutableTable.of()).entrySet().stream()
-                .map(statement -> statement.getKey() + statement.getValue());
+                .map(statement -> statement.getKey() + statement.getValue()).toList();
     }
 
     private static Set<String> wordsOf(Sources model) {

@@ -34,6 +34,18 @@ final class RenamesBesideEditsTest extends WithGate {
     }
 
     @Test
+    void aNewNameMayBeOneThatTheModelAlreadyUsesElsewhere() {
+        gate.assertChecksLess(LINE, rename(EDITED.replace("spare", "working"), "Night"));
+    }
+
+    @Test
+    void aNewNameThatClashesInTheOldModelIsNotFollowed() {
+        String clashing = LINE.replace("instance lamp : Lamp", "").replace("press", "lamp").replace("spare", "lamp");
+
+        assertThat(gate.verdict(LINE, clashing)).isEqualTo(Verdict.UNSURE);
+    }
+
+    @Test
     void theReportTellsTheRenameAndThenTheEdit() {
         assertThat(gate.compare(LINE, rename(EDITED, "press")).against().edits())
                 .containsExactly(

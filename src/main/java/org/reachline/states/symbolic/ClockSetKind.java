@@ -14,12 +14,7 @@ public enum ClockSetKind {
     /** Interval decision diagrams, which suit short timers and exact delays. */
     DIAGRAMS,
     /** Unions of zones, whose cost does not depend on the unit of time. */
-    ZONES,
-    /**
-     * One zone for each marking, the hull of all that arrive. That is a superset of the reachable states which no edge leaves. So what holds
-     * in all its states holds, but its failures and counts prove nothing.
-     */
-    HULLS;
+    ZONES;
 
     // Lines in tenths of a second stay below these, and lines in milliseconds pass one. The figures are in
     // journal/zones.md.

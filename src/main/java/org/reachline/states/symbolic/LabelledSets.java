@@ -63,7 +63,7 @@ public final class LabelledSets {
                 ? first.kind.newSibling(setting)
                 : held == ClockSetKind.DIAGRAMS
                         ? new DiagramKind(setting)
-                        : new ZoneKind(setting, held == ClockSetKind.HULLS);
+                        : new ZoneKind(setting);
         sets = kind.store();
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);

@@ -49,10 +49,10 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     private final Consumer<Zone> addToResult;
     private final Waiting.Receiver listMoments = (_, moments, _) -> result.append(moments.store());
 
-    ZoneKind(Setting setting, boolean hulls) {
+    ZoneKind(Setting setting) {
         this(
                 setting,
-                new ZoneStore(hulls ? Merging.HULL : Merging.COVER, setting.memory()),
+                new ZoneStore(setting.memory()),
                 new Instances<>(setting.memory()),
                 new Instances<>(setting.memory()));
     }
@@ -64,7 +64,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         sharedTimings = timings;
         sharedActions = actions;
         this.actions = new ClockEffects<>(store, setting, this, timings, actions);
-        addToResult = stopped -> result.add(stopped, store.forwards());
+        addToResult = stopped -> result.add(stopped, Merging.COVER);
     }
 
     @Override

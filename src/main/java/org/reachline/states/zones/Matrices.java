@@ -52,23 +52,6 @@ public final class Matrices {
         return true;
     }
 
-    /**
-     * Whether the ranges of some difference in two zones lie more than a gap apart. With a gap of 0 the zones are then disjoint, and with 1
-     * they do not touch either. Some disjoint zones are not apart.
-     */
-    public static boolean areApart(long[] one, long[] other, int rows, long gap) {
-        for (int i = 0; i < rows; i++) {
-            for (int j = i + 1; j < rows; j++) {
-                int cell = i * rows + j;
-                int opposite = j * rows + i;
-                if (((one[cell] + other[opposite] + gap) | (one[opposite] + other[cell] + gap)) < 0) {
-                    return true;
-                }
-            }
-        }
-        return false;
-    }
-
     /** The point has a value for each row. Adding the same to all of them makes no difference. */
     public static boolean hasPoint(long[] matrix, long[] point, int rows) {
         for (int i = 0; i < rows; i++) {

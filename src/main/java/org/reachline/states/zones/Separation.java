@@ -1,7 +1,10 @@
 package org.reachline.states.zones;
 
 /**
- * Tells which stored zones are {@link Matrices#areApart apart} from one zone or point. It holds that one's transpose, so each test is one
+ * Tells which stored zones are <em>apart</em> from one zone or point: the ranges of some difference lie more than a gap apart. With a gap of 0
+ * they are then disjoint, and with 1 they do not touch either. Some disjoint zones are not apart.
+ *
+ * <p>It holds that one's transpose, so each test is one
  * pass over two arrays, which is three times as fast. One thread uses it at a time.
  */
 final class Separation {

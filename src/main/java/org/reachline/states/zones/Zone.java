@@ -171,10 +171,6 @@ public final class Zone {
         }
     }
 
-    public boolean isWithin(long[] matrix) {
-        return Matrices.isWithin(cells, matrix, size);
-    }
-
     public boolean holds(long[] matrix) {
         return Matrices.isWithin(matrix, cells, size);
     }

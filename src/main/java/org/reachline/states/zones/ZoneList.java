@@ -25,7 +25,7 @@ final class ZoneList {
         count = length;
     }
 
-    /** Adds those of the first few candidates that are not {@link Matrices#areApart apart} from a zone, the last first. */
+    /** Adds those of the first few candidates that are not {@link Separation apart} from a zone, the last first. */
     void addNear(Separation zone, long[][] candidates, int length) {
         comparisons += length;
         for (int index = length - 1; index >= 0; index--) {

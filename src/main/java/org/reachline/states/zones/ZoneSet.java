@@ -61,11 +61,6 @@ public final class ZoneSet {
         return zones;
     }
 
-    /** Returns the rows without that of the time. */
-    public int clockRows() {
-        return timed == null ? rows : rows - 1;
-    }
-
     /** Sets with the same zones have the same hash, in whatever order. */
     int hash() {
         ZoneTree all = tree;

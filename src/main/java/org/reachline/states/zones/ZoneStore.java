@@ -30,7 +30,6 @@ public final class ZoneStore implements ClockSets {
 
     private final InternedZones interned;
     private final MemoryAccount memory;
-    private final Merging forwards;
     private final List<ZoneSet> young = new ArrayList<>();
     private final ZoneUnion result = new ZoneUnion();
     private final ZoneUnion operand = new ZoneUnion();
@@ -44,25 +43,19 @@ public final class ZoneStore implements ClockSets {
     private long work;
     private boolean hasCutTimes;
 
-    /** @param forwards how {@link #addAll} merges the zones of a search */
-    public ZoneStore(Merging forwards, MemoryAccount memory) {
-        this(new InternedZones(memory), forwards, memory);
+    public ZoneStore(MemoryAccount memory) {
+        this(new InternedZones(memory), memory);
     }
 
-    private ZoneStore(InternedZones interned, Merging forwards, MemoryAccount memory) {
+    private ZoneStore(InternedZones interned, MemoryAccount memory) {
         this.interned = interned;
-        this.forwards = forwards;
         this.memory = memory;
         counts = new ZoneCounts(memory);
     }
 
     /** Returns a store with the same interned sets, which charges all else to an account. */
     public ZoneStore newSibling(MemoryAccount own) {
-        return new ZoneStore(interned, forwards, own);
-    }
-
-    public Merging forwards() {
-        return forwards;
+        return new ZoneStore(interned, own);
     }
 
     /** The set is not empty. */
@@ -161,7 +154,7 @@ public final class ZoneStore implements ClockSets {
     @Override
     public void addAll(long[] pairs, int count, boolean freshWanted) {
         for (int index = 0; index < count; index++) {
-            pairs[index] = add(ClockSets.unionOf(pairs[index]), ClockSets.newOf(pairs[index]), forwards, freshWanted);
+            pairs[index] = add(ClockSets.unionOf(pairs[index]), ClockSets.newOf(pairs[index]), Merging.COVER, freshWanted);
         }
     }
 

@@ -193,7 +193,7 @@ final class ZoneTree {
                 : low.holdsInOne(zone, counter) || high.holdsInOne(zone, counter);
     }
 
-    /** Adds its zones that are not {@link Matrices#areApart apart} from another to a list. */
+    /** Adds its zones that are not {@link Separation apart} from another to a list. */
     void listNear(Separation zone, ZoneList near) {
         near.comparisons++;
         if (zone.isApart(hull)) {

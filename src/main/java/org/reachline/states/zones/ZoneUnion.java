@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects zones with the same rows, which may overlap. It always has exactly the points that it was given, but for {@link Merging#HULL}.
+ * Collects zones with the same rows, which may overlap. It always has exactly the points that it was given.
  * Each zone that it takes lies in no single earlier one, so additions from a finite range come to an end.
  *
  * <p>It allocates only the zones that it keeps, and a {@link ZoneTree} once those are many. One thread uses it at a time.
@@ -47,9 +47,7 @@ public final class ZoneUnion {
         /** Also joins two zones whose union is a zone. */
         PAIRS,
         /** Also drops a zone that several cover, and grows one to each hull with a neighbour that the known zones fill. */
-        COVER,
-        /** Keeps only the least zone that holds all. It has points that were never given. */
-        HULL
+        COVER
     }
 
     /** Begins anew, with no zones. */
@@ -159,7 +157,7 @@ public final class ZoneUnion {
         if (holdsInOne(given)) {
             return false;
         }
-        listNear(given, merging == Merging.HULL ? Zone.FOREVER << 4 : 1);
+        listNear(given, 1);
         if (near.count == 0) {
             append(isStored ? given : Matrices.copyOf(given, rows));
             return true;
@@ -173,7 +171,7 @@ public final class ZoneUnion {
             }
             others.push(given);
         }
-        boolean grew = merging != Merging.INCLUSION && grow(merging == Merging.HULL, several ? MOST_CUTS : 0);
+        boolean grew = merging != Merging.INCLUSION && grow(several ? MOST_CUTS : 0);
         dropWithinGrown();
         append(isStored && !grew ? given : grown.store());
         return true;
@@ -210,7 +208,7 @@ public final class ZoneUnion {
         }
     }
 
-    private boolean grow(boolean always, int mostCuts) {
+    private boolean grow(int mostCuts) {
         hullTest.begin(rows);
         near.comparisons += (long) near.count * rows;
         boolean grew = false;
@@ -218,7 +216,7 @@ public final class ZoneUnion {
             long[] neighbour = near.zones[index];
             if (!grown.holds(neighbour)) {
                 hull.load(grown).hull(neighbour);
-                if (always || hullTest.isFilled(hull, grown.cells, neighbour, mostCuts)) {
+                if (hullTest.isFilled(hull, grown.cells, neighbour, mostCuts)) {
                     Zone smaller = grown;
                     grown = hull;
                     hull = smaller;

@@ -51,7 +51,7 @@ class ZoneAlgebraTest {
 
     @Test
     void versionsOfALargeUnionShareATreeAndKeepTheirOwnPoints() {
-        ZoneStore store = new ZoneStore(ZoneUnion.Merging.COVER, new MemoryAccount(new MemoryPool(1 << 28)));
+        ZoneStore store = new ZoneStore(new MemoryAccount(new MemoryPool(1 << 28)));
         List<Integer> versions = new ArrayList<>(List.of(EMPTY));
         List<Set<List<Long>>> expected = new ArrayList<>(List.of(Set.of()));
         for (int round = 0; round < 300; round++) {
@@ -92,19 +92,6 @@ class ZoneAlgebraTest {
                     .isEqualTo(Sets.intersection(expected.getLast(), expected.get(index))
                             .size());
         }
-    }
-
-    @Test
-    void aHullIsOneZoneThatHoldsAll() {
-        ZoneUnion union = new ZoneUnion().clear(3);
-        for (long value : new long[] {1, 9, 5}) {
-            Zone point = new Zone().clear(3);
-            point.assign(1, value, value);
-            point.assign(2, value + 2, value + 2);
-            union.add(point, ZoneUnion.Merging.HULL);
-        }
-        assertThat(union.count()).isOne();
-        assertThat(RandomZones.pointsOf(union.toArray(), 3)).hasSize(9).contains(List.of(0L, 3L, 5L));
     }
 
     @Test

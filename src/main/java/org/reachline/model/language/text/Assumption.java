@@ -18,10 +18,6 @@ public record Assumption(String line, @Nullable String configuration) {
         return keyword().equals("allow");
     }
 
-    public boolean isRare() {
-        return keyword().equals("rare");
-    }
-
     public String path() {
         return line.substring(line.indexOf(' ') + 1);
     }

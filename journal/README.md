@@ -171,6 +171,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [The audit of 0.5.0](audit-of-0.5.0.md)
 - [Twelve packages, and one name for each class](twelve-packages.md)
 - [What the design review said could go](what-could-go.md)
+- [A module for the benchmarks, and a search for dead code](a-smaller-product.md)
 - [Running the tests in four minutes](quick-tests.md)
 - [Tests of known issues, and three loosened assertions](strict-tests.md)
 - [Making the manual true](making-the-manual-true.md)

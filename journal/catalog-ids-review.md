@@ -79,3 +79,17 @@ Apart from that exemption, a search for members without a caller found only Rati
 | `leftover`, and a new leader's wait for it | The operator imports by hand, and meanwhile a job is denied or runs twice although a running node holds it |
 | Receipts, and the `merged-` folders | A copy that was merged into a history that a restore then cuts off is not merged again |
 | `recoveredUpTo`, `Claims`, the ranking in `Holding` | The six releases stored no id, and images of whole disks fork within one |
+
+## A third reading
+
+A third model read the two mends [above](#checking-these-mends), and took each out again. Each one's test then failed, at its own assertion.
+
+| Mend | Judgement |
+|---|---|
+| A broken first founding is repeated | **Right.** It exempts a member only if the best copy of all has never held a write, and the member holds just what `cluster form` wrote. One loss is left: a member that was seeded and never got an entry, beside two disks that were lost and then formed again. The catalog then starts empty without asking, as it does if all three are formed again. No disk holds those jobs. |
+| A hung append is no sign of life | **Right.** It only makes a leader give up sooner, and no acknowledgement depends on it. |
+
+**The eight scripts** that restore a backup all passed again with `catalog recover` in their set-up. They cannot pass without it: they need a catalog to serve from disks that may lack acknowledged jobs, and it would then deny those.
+
+**The script of an interrupted `catalog replace`** breaks in its set-up. It kills the command once a copy's label names the new member and not the old. But a label is written when its copy is made or started, so after the change both still name only the old member.
+With the old connection file put back after the command in place of that kill, running it again mends the file. The half about `catalog recover` passes as it is.

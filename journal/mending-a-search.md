@@ -117,3 +117,8 @@ A complete count is trusted as it is. So a release that changes what a level's v
 
 Another model read the change to `judgingEndsWithinTheHourOnLittleCredit`. The new test is stricter on time, but has no faults, so it is not as strict.
 The old case is therefore back beside it, with its seed, faults and limit, as a known issue.
+
+## A floor that had moved
+
+`SimulationTest` at first required resent batches in 2% of its runs. That floor gave way to one in `RepairTest`, which loses batches on purpose. A model that wrote neither counted: 11 of the 1,200 random runs resend, and 26 of the 48 deliberate ones, at least two of each kind.
+So the path is run as often as was asked. But **the move was not as strict,** since nothing held it beside the other random faults any more. `SimulationTest` again requires 5 such runs, which is half of what is seen, as for its other floors.

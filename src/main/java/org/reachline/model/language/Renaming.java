@@ -59,7 +59,8 @@ public record Renaming(Map<String, String> names) {
         Set<String> come = Sets.difference(newWords, oldWords).immutableCopy();
         List<Declared> before = gone.isEmpty() ? List.of() : declarationsOf(oldText);
         Set<List<String>> oldNames = before.stream().map(Declared::path).collect(toSet());
-        List<Declared> went = before.stream().filter(one -> gone.contains(one.name)).toList();
+        List<Declared> went =
+                before.stream().filter(one -> gone.contains(one.name)).toList();
         List<Declared> came = went.isEmpty()
                 ? List.of()
                 : declarationsOf(revisedText).stream()
@@ -106,8 +107,8 @@ public record Renaming(Map<String, String> names) {
         ListMultimap<String, String> names = LinkedListMultimap.create();
         for (Declared one : declarations) {
             if (!paired.containsKey(one.name)) {
-                UnaryOperator<String> spelling =
-                        word -> paired.getOrDefault(word, unshared.contains(word) || word.equals(one.name) ? "?" : word);
+                UnaryOperator<String> spelling = word ->
+                        paired.getOrDefault(word, unshared.contains(word) || word.equals(one.name) ? "?" : word);
                 names.put(
                         one.statements.stream()
                                 .map(statement -> replaceWords(one.block + ": " + statement, spelling))
@@ -141,7 +142,8 @@ public record Renaming(Map<String, String> names) {
 
     private static List<String> statementsOf(Definition block) {
         return block.statements().apply(ImmutableTable.of()).entrySet().stream()
-                .map(statement -> statement.getKey() + statement.getValue()).toList();
+                .map(statement -> statement.getKey() + statement.getValue())
+                .toList();
     }
 
     private static Set<String> wordsOf(Sources model) {

@@ -61,9 +61,7 @@ public final class LabelledSets {
         SetKind.Setting setting = new SetKind.Setting(codec, effects, layouts, memory);
         kind = first != null
                 ? first.kind.newSibling(setting)
-                : held == ClockSetKind.DIAGRAMS
-                        ? new DiagramKind(setting)
-                        : new ZoneKind(setting);
+                : held == ClockSetKind.DIAGRAMS ? new DiagramKind(setting) : new ZoneKind(setting);
         sets = kind.store();
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);

@@ -154,7 +154,8 @@ public final class ZoneStore implements ClockSets {
     @Override
     public void addAll(long[] pairs, int count, boolean freshWanted) {
         for (int index = 0; index < count; index++) {
-            pairs[index] = add(ClockSets.unionOf(pairs[index]), ClockSets.newOf(pairs[index]), Merging.COVER, freshWanted);
+            pairs[index] =
+                    add(ClockSets.unionOf(pairs[index]), ClockSets.newOf(pairs[index]), Merging.COVER, freshWanted);
         }
     }
 

@@ -40,7 +40,9 @@ final class RenamesBesideEditsTest extends WithGate {
 
     @Test
     void aNewNameThatClashesInTheOldModelIsNotFollowed() {
-        String clashing = LINE.replace("instance lamp : Lamp", "").replace("press", "lamp").replace("spare", "lamp");
+        String clashing = LINE.replace("instance lamp : Lamp", "")
+                .replace("press", "lamp")
+                .replace("spare", "lamp");
 
         assertThat(gate.verdict(LINE, clashing)).isEqualTo(Verdict.UNSURE);
     }

@@ -79,6 +79,20 @@ class ArchitectureTest {
         }
     }
 
+    /** An import that only a comment uses, or nothing, leaves no trace in the classes. */
+    @Test
+    void noLayerImportsALaterOne() throws IOException {
+        for (int layer = 1; layer < LAYERS.size(); layer++) {
+            Pattern later = Pattern.compile("(?m)^import (static )?org\\.reachline\\.(%s)\\."
+                    .formatted(String.join("|", LAYERS.subList(layer, LAYERS.size()))));
+            try (Stream<Path> files = Files.walk(Path.of("src/main/java/org/reachline", LAYERS.get(layer - 1)))) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    assertThat(later.matcher(Files.readString(file)).find()).as("%s imports a later layer", file).isFalse();
+                }
+            }
+        }
+    }
+
     @Test
     void packagesFormNoCycleAtAnyDepth() {
         slices().matching("org.reachline.(**)").should().beFreeOfCycles().check(PRODUCT);

@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.platform.transport.Transport;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
@@ -38,18 +40,22 @@ final class BatchingLead implements Catalog.Lead {
 
     private final Replica replica;
     private final long term;
+    private final PermitQuorum quorum;
+    private final Healer healer;
     private final BlockingQueue<Write> waiting = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private long waitingBytes;
     private @Nullable IOException end;
 
-    private BatchingLead(Replica replica, long term) {
+    private BatchingLead(Transport transport, Replica replica, long term, String catalogId, MemberTuning tuning) {
         this.replica = replica;
         this.term = term;
+        quorum = new PermitQuorum(transport, replica, catalogId, tuning.diskPatience());
+        healer = new Healer(transport, replica, this, catalogId, tuning);
     }
 
-    static BatchingLead start(Replica replica, long term) {
-        BatchingLead lead = new BatchingLead(replica, term);
+    static BatchingLead start(Transport transport, Replica replica, long term, String catalogId, MemberTuning tuning) {
+        BatchingLead lead = new BatchingLead(transport, replica, term, catalogId, tuning);
         ThreadStarter.start("catalog-lead", lead::run);
         return lead;
     }
@@ -57,6 +63,10 @@ final class BatchingLead implements Catalog.Lead {
     /** Tells whether this is the lead of a run and a term, be it over or not. */
     boolean belongsTo(Replica run, long leadingTerm) {
         return replica.equals(run) && term == leadingTerm;
+    }
+
+    Healer healer() {
+        return healer;
     }
 
     synchronized boolean isOpen() {
@@ -96,6 +106,11 @@ final class BatchingLead implements Catalog.Lead {
     @Override
     public Duration outage(String member) {
         return replica.outage(member);
+    }
+
+    @Override
+    public void noteWorkers(Catalog.Workers workers) {
+        healer.note(workers);
     }
 
     @Override
@@ -144,7 +159,8 @@ final class BatchingLead implements Catalog.Lead {
                     replica.write(
                             term,
                             Bytes.concat(batch.stream().map(Write::changes).toArray(byte[][]::new)));
-                    batch.forEach(write -> write.done().complete(null));
+                    quorum.await(term);
+batch.forEach(write -> write.done().complete(null));
                     batch.clear();
                 }
             }

@@ -41,6 +41,14 @@ public interface Catalog {
         return id.equals(id());
     }
 
+    /**
+     * The nodes in session with the leader, members or not.
+     *
+     * @param well those that could keep a copy of the catalog
+     * @param leaving the names of those that are being stopped or drained
+     */
+    record Workers(List<Peer> well, Set<String> leaving) {}
+
     /** One unbroken period of leadership. Once it has ended, or a write has failed, all its futures fail. */
     interface Lead {
         /** Is greater than the term of every earlier lead. */
@@ -71,6 +79,9 @@ public interface Catalog {
         default Duration outage(String member) {
             return Duration.ZERO;
         }
+
+        /** Offers the nodes from which this lead may choose members and witnesses. It chooses none before the first call. */
+        default void noteWorkers(Workers workers) {}
 
         /** Completes once a majority has confirmed, after this call, that this lead stands. */
         CompletableFuture<Void> confirm();

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -65,7 +66,9 @@ public final class CatalogAdmin {
                         node, itself -> !census.has(namesake.get(), itself::isOfSameNodeAs) && itself.run() == null)) {
             var _ = regroup(node, group -> group.contains(namesake.get()) ? group.without(node.name()) : group);
         }
-        return regroup(node, group -> group.with(node));
+        List<Peer> members = regroup(node, group -> group.with(node));
+        noteDecided(node.name(), node);
+        return members;
     }
 
     /** Makes a running node a member in place of another, dead or alive, and returns the members. */
@@ -74,6 +77,7 @@ public final class CatalogAdmin {
         requireSuccession(formerName, successor);
         List<Peer> members = regroup(successor, group -> group.without(formerName));
         requireSuccession(formerName, successor);
+        noteDecided(formerName, successor);
         return members;
     }
 
@@ -88,8 +92,7 @@ public final class CatalogAdmin {
                 .flatMap(roster -> roster.seen().stream())
                 .anyMatch(node -> node.name().equals(formerName));
         checkArgument(
-                before.member(formerName).isPresent()
-                        || (wasMember && before.member(successor.name()).isPresent()),
+                before.member(formerName).isPresent() || appointmentsIn(census).hasDisplaced(formerName) || (wasMember && before.member(successor.name()).isPresent()),
                 "%s is not one of the catalog's members %s",
                 formerName,
                 before.names());
@@ -163,6 +166,20 @@ public final class CatalogAdmin {
                 .filter(leftover -> leftover.state() != Leftover.State.MERGED)
                 .filter(leftover -> Path.of(leftover.folder()).equals(Path.of(folder)))
                 .findAny();
+    }
+
+    private Appointments appointmentsIn(Census census) throws IOException {
+        MemberStanding leader = census.leader().orElseThrow();
+        byte[] value = new CatalogRequest.Get(Appointments.KEY).call(transport, leader.node(), STEP_TIMEOUT);
+        return Appointments.of(
+                Optional.of(value).filter(bytes -> bytes.length > 0),
+                requireNonNull(leader.roster()).lineage().id(),
+                membersIn(census));
+    }
+
+    private void noteDecided(String name, Peer newcomer) throws IOException, InterruptedException {
+        CatalogRequest.Decided request = new CatalogRequest.Decided(name);
+        var _ = withLeader(newcomer, (_, leader) -> Optional.of(request.call(transport, leader.node(), STEP_TIMEOUT)));
     }
 
     private void requireSuccession(String formerName, Peer successor) throws IOException, InterruptedException {

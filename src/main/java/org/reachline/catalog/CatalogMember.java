@@ -25,7 +25,7 @@ import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
-import org.reachline.cluster.schedule.Lead;
+
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
@@ -39,6 +39,8 @@ import org.slf4j.LoggerFactory;
 public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
 
+    private final Transport transport;
+    private final MemberTuning tuning;
     private final Seat seat;
     private final LocalCopyManager copies;
     private final ReplicaRunner runner;
@@ -55,7 +57,9 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             MemberTuning tuning,
             Optional<MemoryFolder> memory)
             throws IOException {
-        folder.makePrivate();
+        this.transport = transport;
+ this.tuning = tuning;
+ folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
         requireUnmixed(folder);
         seat = new Seat(listing);
@@ -65,7 +69,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, notebook, this::lead, tuning);
         CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
         handler = new CatalogRequestHandler(
-                transport, seat, supervisor, runner, copies, reader, new DiskProbe(folder.folder()), this::lead);
+                transport, seat, supervisor, runner, copies, reader, folder, this::batchingLead);
         leftovers = new LocalLeftovers(copies, seat, tuning.checkEvery());
     }
 
@@ -133,6 +137,18 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         return runner.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
     }
 
+    /** Tells whether a leader has made this worker a member, and has not taken that back. It may wait for the disk. */
+    public boolean isAppointed() {
+        try {
+            Replica replica = runner.replica().orElse(null);
+            return replica != null
+                    && Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
+                            .hasAppointed(transport.self());
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     /** Tells whether a power cut would take nothing from this member's log. */
     boolean hasSyncedLog() {
         return runner.replica()
@@ -141,7 +157,11 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     }
 
     @Override
-    public synchronized Optional<Lead> lead() {
+    public Optional<Lead> lead() {
+        return batchingLead().map(Lead.class::cast);
+    }
+
+    private synchronized Optional<BatchingLead> batchingLead() {
         Replica replica = runner.replica().orElse(null);
         OptionalLong term = replica == null ? OptionalLong.empty() : replica.leadingTerm();
         if (replica == null || term.isEmpty()) {
@@ -149,7 +169,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         }
         if (lead == null || !lead.belongsTo(replica, term.getAsLong())) {
             reportIfAlone(replica);
-            lead = BatchingLead.start(replica, term.getAsLong());
+            lead = BatchingLead.start(transport, replica, term.getAsLong(), seat.lineage().id(), tuning);
         }
         return lead.isOpen() ? Optional.of(lead) : Optional.empty();
     }

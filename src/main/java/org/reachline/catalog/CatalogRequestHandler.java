@@ -1,5 +1,9 @@
 package org.reachline.catalog;
 
+import org.reachline.platform.concurrent.ThreadStarter;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.WitnessNote;
+import org.reachline.catalog.protocol.Reach;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +37,8 @@ final class CatalogRequestHandler implements AutoCloseable {
     private final CopyReader reader;
     private final LocalCopyManager copies;
     private final DiskProbe probe;
-    private final Supplier<Optional<Catalog.Lead>> lead;
+    private final WitnessNote witnessNote;
+    private final Supplier<Optional<BatchingLead>> lead;
     private final ExecutorService decoder = ThreadPools.refusing("catalog-decoder-", 1, 64 * MAX_WAITING_CALLS);
     private final ExecutorService reads = ThreadPools.refusing("catalog-reads-", 1, MAX_WAITING_CALLS);
     private final ExecutorService writes = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
@@ -45,15 +50,16 @@ final class CatalogRequestHandler implements AutoCloseable {
             ReplicaRunner runner,
             LocalCopyManager copies,
             CopyReader reader,
-            DiskProbe probe,
-            Supplier<Optional<Catalog.Lead>> lead) {
+            CatalogFolder folder,
+ Supplier<Optional<BatchingLead>> lead) {
         this.transport = transport;
         this.seat = seat;
         this.supervisor = supervisor;
         this.runner = runner;
         this.copies = copies;
         this.reader = reader;
-        this.probe = probe;
+        probe = new DiskProbe(folder.folder());
+ witnessNote = new WitnessNote(folder);
         this.lead = lead;
     }
 
@@ -81,10 +87,11 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.ConfirmLeader _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
-            case CatalogRequest.Ask _,
+            // These wait for writes of their own.
+ case CatalogRequest.Regroup _, CatalogRequest.Decided _ -> ThreadStarter::startVirtual;
+case CatalogRequest.Ask _,
                     CatalogRequest.Raft _,
-                    CatalogRequest.Regroup _,
-                    CatalogRequest.Succession _,
+                    CatalogRequest.Enrol _, CatalogRequest.Attest _, CatalogRequest.Succession _,
                     CatalogRequest.Get _,
                     CatalogRequest.Testify _,
                     CatalogRequest.StartEmpty _ -> writes;
@@ -117,9 +124,18 @@ final class CatalogRequestHandler implements AutoCloseable {
                 case CatalogRequest.IsAppending question -> replica().answer(question);
                 case CatalogRequest.Raft call -> answer(call);
                 case CatalogRequest.Regroup(Group wanted) ->
-                    replica().regroup(wanted).thenApply(_ -> wanted);
+                    requireLead().healer().regroup(wanted).thenApply(_ -> wanted);
+                case CatalogRequest.Decided(String name) -> {
+                    requireLead().healer().forget(name);
+                    yield true;
+                }
+                case CatalogRequest.Enrol(long permit, Reach reach) -> {
+                    witnessNote.enrol(permit, reach);
+                    yield true;
+                }
+                case CatalogRequest.Attest(long permit, Reach reach) -> witnessNote.attest(permit, reach);
                 case CatalogRequest.Succession(String former, String successor) ->
-                    Successions.note(requireLead(), replica().members(), former, successor);
+                    noteSuccession(former, successor);
                 case CatalogRequest.Get(String key) -> requireLead().get(key).orElse(new byte[0]);
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
                 case CatalogRequest.ConfirmLeader _ -> confirmLeader();
@@ -148,6 +164,14 @@ final class CatalogRequestHandler implements AutoCloseable {
         return replica().answer(call);
     }
 
+    /** The operator may name a successor that a leader has already made a member. */
+    private CompletableFuture<Boolean> noteSuccession(String former, String successor) throws IOException {
+        BatchingLead held = requireLead();
+        Group members = replica().members();
+        boolean isAppointed = held.healer().appointments().appointed().contains(successor);
+        return Successions.note(held, isAppointed ? members.without(successor) : members, former, successor);
+    }
+
     private CompletableFuture<Boolean> confirmLeader() throws IOException {
         Peer leader = replica().leader().orElseThrow(() -> new IOException("this member has no leader"));
         return new CatalogRequest.Confirm()
@@ -157,7 +181,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                         Census.TIMEOUT);
     }
 
-    private Catalog.Lead requireLead() throws IOException {
+    private BatchingLead requireLead() throws IOException {
         return lead.get().orElseThrow(() -> new IOException("this member does not lead"));
     }
 

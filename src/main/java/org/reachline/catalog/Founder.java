@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import com.google.common.collect.Maps;
+import org.reachline.catalog.protocol.Position;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * recovery all take this path, so no group is ever resumed from disks that may be old. For one thread.
  *
  * <ol>
- *   <li><em>Close.</em> Every member stops its run, and pledges itself to the new group.
+ *   <li><em>Close.</em> Every member stops its run, and pledges itself to the new group. One may be an {@link AbsentMember}.
  *   <li><em>Read.</em> Once all are closed, each tells what it holds. No copy can grow any more.
  *   <li><em>Start.</em> Those that are still pledged seed the group from the best copy.
  * </ol>
@@ -60,21 +62,25 @@ final class Founder {
 
     private final Transport transport;
     private final FoundingTimer timer;
+    private final AbsentMember absent;
     private final Runnable stopClosedRun;
     private final Stopwatch sinceReport = Stopwatch.createStarted();
 
     private volatile boolean awaitsRecovery;
+    private String objection = "";
 
     Founder(Transport transport, MemberTuning tuning, Runnable stopClosedRun) {
         this.transport = transport;
         this.stopClosedRun = stopClosedRun;
         timer = new FoundingTimer(tuning);
+        absent = new AbsentMember(transport, tuning);
     }
 
     /** Is to be called in place of {@link #review} while there is a leader. */
     void rest() {
         awaitsRecovery = false;
         timer.reset();
+        absent.reset();
         sinceReport.reset().start();
     }
 
@@ -98,24 +104,54 @@ final class Founder {
         } else if (!silent.isEmpty()) {
             // The member may return with another disk.
             awaitsRecovery = false;
-            timer.hold();
-            report(
-                    "This catalog member waits for a leader or for all members. No answer from: "
-                            + silent.stream().map(Peer::name).distinct().toList()
-                            + ". If they run another release, stop all nodes and start them with one. If they are gone for good, run 'catalog recover'");
+            reviewAbsence(census, own, roster, rank, silent);
         } else if (!new Claims(census, own.listing()).allow(roster)) {
             timer.hold();
             report(SEVERAL_CLUSTERS);
         } else if (timer.isDue(census, roster.group(), rank)) {
+            absent.reset();
             found(roster, own.listing().certificate(), census);
         }
+    }
+
+    /** No run is closed unless the founding looks possible, since the silent member may yet return and go on with it. */
+    private void reviewAbsence(Census census, MemberStanding own, Roster roster, int rank, List<Peer> silent) {
+        if (!absent.isOverdue(census, roster, silent) || own.listing().trustIn(roster) != Listing.Trust.PROVEN) {
+            timer.hold();
+            objection = "";
+        } else if (timer.isDue(census, roster.group(), rank)) {
+            List<Peer> present = presentMembers(roster, census);
+            Map<Peer, CatalogRequest.Read.Reply> replies =
+                    new CatalogRequest.Read(roster).sendToAll(transport, present, READ_TIMEOUT);
+            if (replies.size() == present.size() && !heeds(absent.objection(roster, replies))) {
+                found(roster, own.listing().certificate(), census);
+                return;
+            }
+        }
+        report("This catalog member waits for a leader or for all members. No answer from: "
+                + silent.stream().map(Peer::name).distinct().toList()
+                + objection
+                + ". If they run another release, stop all nodes and start them with one. If they are gone for good, run 'catalog recover'");
+    }
+
+    /** Keeps an objection to going on without a member for the next report, and tells whether there is one. */
+    private boolean heeds(Optional<String> latest) {
+        objection = latest.map(cause -> ". It cannot go on without that one, since " + cause)
+                .orElse("");
+        return latest.isPresent();
+    }
+
+    private static List<Peer> presentMembers(Roster roster, Census census) {
+        return roster.group().members().stream()
+                .map(Group::addressOf)
+                .filter(member -> census.of(member).isPresent())
+                .toList();
     }
 
     /** The catalog takes on the connection file's certificate only with the last round. */
     private void found(Roster roster, String certificate, Census census) {
         long group = RANDOM.nextLong() | 1;
-        List<Peer> members =
-                roster.group().members().stream().map(Group::addressOf).toList();
+        List<Peer> members = presentMembers(roster, census);
         if (new CatalogRequest.Close(group, roster)
                         .sendToAll(transport, members, Census.TIMEOUT)
                         .size()
@@ -170,7 +206,11 @@ final class Founder {
             report(SEVERAL_CLUSTERS);
             return;
         }
-        awaitsRecovery = mayLackWrites(source.held(), roster, replies);
+        boolean lacksMember = members.size() < roster.group().members().size();
+        if (lacksMember && !isProvenWhole(source, roster, Maps.filterKeys(replies, members::contains))) {
+            return;
+        }
+        awaitsRecovery = !lacksMember && mayLackWrites(source.held(), roster, replies);
         if (awaitsRecovery) {
             report(
                     "The catalog may lack its last jobs, since most members have an empty, copied or restored folder. Put their own disks back, or run 'catalog recover' to go on from these");
@@ -194,9 +234,19 @@ final class Founder {
             LOG.warn(
                     "The catalog was recovered, restored or copied, and may lack its last writes. All tokens have ended");
         }
-        var _ = new CatalogRequest.Start(
-                        new GroupId(serial, group), roster.knownBy(Set.of(certificate)), term, holder, best.get(), gap)
+        GroupId id = new GroupId(serial, group);
+        // The absent member may hold a later list, of a change that nothing was acknowledged under. This one outranks it.
+        Roster list = lacksMember ? roster.changedTo(roster.group(), id, Position.NONE) : roster;
+        var _ = new CatalogRequest.Start(id, list.knownBy(Set.of(certificate)), term, holder, best.get(), gap)
                 .sendToAll(transport, members, Census.TIMEOUT);
+    }
+
+    /** Tells whether a source has every acknowledged write, though one member has not replied. The others are closed. */
+    private boolean isProvenWhole(Candidate source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        boolean isBest = replies.values().stream()
+                .flatMap(reply -> reply.copies().stream())
+                .allMatch(held -> CopySummary.PREFERENCE.compare(held.copy(), source.copy()) <= 0);
+        return isBest && !HistoryGaps.followsFrom(source.copy(), roster, replies) && !heeds(absent.objection(roster, replies));
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -53,7 +54,7 @@ public final class HistoryGaps {
      * or a recovery that the list has missed.
      */
     static boolean followsFrom(CopySummary source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
-        Predicate<Peer> vouches = member -> requireNonNull(replies.get(Group.addressOf(member))).copies().stream()
+        Predicate<Peer> vouches = member -> Stream.ofNullable(replies.get(Group.addressOf(member))).flatMap(reply -> reply.copies().stream())
                 .anyMatch(held -> held.vouched() && held.copy().group().equals(source.group()));
         // A recovery by a release up to 0.6.0 shows only in the serial.
         boolean recovered = roster.recoveredUpTo() > 0 && source.group().serial() <= roster.recoveredUpTo();

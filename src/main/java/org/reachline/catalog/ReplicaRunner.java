@@ -79,12 +79,7 @@ final class ReplicaRunner {
     void start(Seat.Order order) throws IOException {
         CatalogRequest.Start start = order.start();
         founding = start;
-        long digest = start.source().digest();
-        PagedTable loan = new RemotePagedTable(
-                transport,
-                start.holder(),
-                (prefix, after) -> new CatalogRequest.ListKeys(digest, prefix, after),
-                keys -> new CatalogRequest.ReadValues(digest, keys));
+        PagedTable loan = RemotePagedTable.ofCopy(transport, start.holder(), start.source().digest());
         order.guard().admit(new Floor(start.term(), start.position()));
         start(
                 new Admission(

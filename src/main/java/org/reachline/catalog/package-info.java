@@ -6,7 +6,8 @@
  * <ol>
  *   <li>A group is never resumed from disks alone. A restarted member rejoins only through a confirmed leader ({@code
  *       ReplicaSupervisor} and {@code guard}), or by a note in memory that running members bear out ({@code Resumption}).
- *   <li>Without a leader, all members together found a new group ({@code Founder}). They also wait for any node that a
+ *   <li>Without a leader, all members together found a new group ({@code Founder}), or all but one under a {@code
+ *       protocol.RestartPermit}. They also wait for any node that a
  *       member's connection file names and that the catalog has never had.
  *   <li>If most of their disks are empty or copied, they wait for the operator. A recovery makes a catalog with a new id ({@code
  *       protocol.Lineage}). Nodes follow an id that replaces their own, and ignore any other. No clock orders anything.
@@ -14,6 +15,7 @@
  * </ol>
  *
  * <p>A write goes from {@code BatchingLead} through {@code raft.Replica} and Ratis's log into {@code disk.Table}. A
- * call from another node goes through {@code CatalogRequestHandler}. {@code CatalogAdmin} runs in the operator's command.
+ * call from another node goes through {@code CatalogRequestHandler}. {@code CatalogAdmin} runs in the operator's command. The leader's {@code
+ * Healer} replaces members that are gone.
  */
 package org.reachline.catalog;

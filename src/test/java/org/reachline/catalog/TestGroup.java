@@ -1,5 +1,8 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.protocol.RestartPermit;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +51,11 @@ final class TestGroup implements AutoCloseable {
 
     final MemoryNetwork network = new MemoryNetwork();
     final List<String> names;
+
+    /** The nodes that the leader takes to be stopping. */
+    final Set<String> leaving = ConcurrentHashMap.newKeySet();
+
+    private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
 
     private final Transport observer = network.join("observer");
     private final Path root;
@@ -177,6 +185,39 @@ final class TestGroup implements AutoCloseable {
         assertThat(leads()).as("the leads on disks that may lack writes").isEmpty();
     }
 
+    /** From now on tells each lead of the nodes that run, as a leader does of its workers. So the members change by themselves. */
+    void healFromNowOn() {
+        var _ = ticker.scheduleWithFixedDelay(
+                () -> {
+                    List<Peer> well = runningNames().stream()
+                            .filter(name -> !leaving.contains(name))
+                            .map(MemoryNetwork::peer)
+                            .toList();
+                    leads().values().forEach(lead -> lead.noteWorkers(new Catalog.Workers(well, Set.copyOf(leaving))));
+                },
+                0,
+                50,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Waits until the leader has these members, and no change is under way. */
+    void awaitMembers(String... expected) {
+        awaitTrue(() -> leads().keySet().stream()
+                .flatMap(name -> standing(name).stream())
+                .anyMatch(leader -> leader.run() != null
+                        && leader.run().invited().names().equals(List.of(expected))
+                        && leader.hasStored(leader.run().members())));
+    }
+
+    /** Waits until the present members may be founded without one of them. */
+    RestartPermit awaitPermit() {
+        return await(() -> leads().entrySet().stream()
+                .flatMap(lead -> RestartPermit.of(lead.getValue().get(RestartPermit.KEY), "").stream()
+                        .filter(permit -> permit.allowsFoundingOf(awaitRun(lead.getKey()).invited())
+                                && succeeds(lead.getValue().confirm())))
+                .findAny());
+    }
+
     /** Starts nodes, makes them members, and returns all members. */
     List<Peer> add(String... nodes) throws IOException, InterruptedException {
         List<Peer> members = List.of();
@@ -232,10 +273,10 @@ final class TestGroup implements AutoCloseable {
     void stop(Collection<String> members) {
         members.forEach(network::leave);
         members.forEach(TestGroup::killLogWriter);
-        List<TestNode> leaving =
+        List<TestNode> stopping =
                 members.stream().map(running::remove).filter(Objects::nonNull).toList();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            leaving.forEach(member -> threads.execute(member::close));
+            stopping.forEach(member -> threads.execute(member::close));
         }
     }
 
@@ -389,7 +430,8 @@ final class TestGroup implements AutoCloseable {
 
     @Override
     public void close() {
-        stop(runningNames());
+        ticker.shutdownNow();
+stop(runningNames());
         network.close();
     }
 

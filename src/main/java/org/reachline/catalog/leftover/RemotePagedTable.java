@@ -1,5 +1,6 @@
 package org.reachline.catalog.leftover;
 
+import org.reachline.catalog.protocol.CatalogRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -34,6 +35,15 @@ public record RemotePagedTable(
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration FIRST_REPEAT = Duration.ofSeconds(2);
+
+    /** Borrows the copy that has a digest, for a founding. */
+    public static PagedTable ofCopy(Transport transport, Peer holder, long digest) {
+        return new RemotePagedTable(
+                transport,
+                holder,
+                (prefix, after) -> new CatalogRequest.ListKeys(digest, prefix, after),
+                keys -> new CatalogRequest.ReadValues(digest, keys));
+    }
 
     @Override
     public FingerprintPage fingerprintPage(String prefix, String after) throws IOException {

@@ -76,6 +76,15 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** Tells the leader of a replacement, before and after each step. The reply is whether it may go on. */
     record Succession(String former, String successor) implements CatalogRequest<Boolean> {}
 
+    /** Tells the leader that the operator has decided whether a node is a member, so that no leader undoes that. */
+    record Decided(String name) implements CatalogRequest<Boolean> {}
+
+    /** Makes a node a witness of a new {@link RestartPermit}. */
+    record Enrol(long permit, Reach reach) implements CatalogRequest<Boolean> {}
+
+    /** Has a permit's witness store that the log goes at least this far. The reply is the furthest that it has stored. */
+    record Attest(long permit, Reach reach) implements CatalogRequest<Reach> {}
+
     /** The operator's question to the leader for a small value of the table. One that is absent has no bytes. */
     record Get(String key) implements CatalogRequest<byte[]> {}
 

@@ -69,6 +69,13 @@ public record CopySummary(
         return new CopySummary(group, Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0, Set.of());
     }
 
+    /** Tells whether it holds the committed writes up to a reach. A later group starts from all that an earlier one has acknowledged. */
+    public boolean reaches(Reach committed) {
+        return group.equals(committed.group())
+                ? last.compareTo(committed.position()) >= 0
+                : group.serial() > committed.group().serial();
+    }
+
     public boolean hasHadLeader() {
         return last.index() > Position.SEED_INDEX;
     }

@@ -200,6 +200,12 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    /** Tells whether this leader knows a member to have synced a committed entry. */
+    public boolean hasSyncedOn(Peer member, long index) {
+        return members().contains(member)
+                && (member.name().equals(self.name()) ? hasSynced(index) : links.matchIndex(member.name()) >= index);
+    }
+
     /** Returns why this run cannot go on. */
     public Optional<String> failure() {
         if (guard.isClosed()) {

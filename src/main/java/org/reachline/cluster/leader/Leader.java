@@ -32,6 +32,7 @@ public final class Leader {
     private static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
 
     private final Lead lead;
+    private final Catalog.Lead catalog;
     private final RetentionLedger retention;
     private final Scheduler scheduler;
     private final LostNodes lost;
@@ -51,6 +52,7 @@ public final class Leader {
             Ledgers ledgers,
             Supplier<List<Leftover>> leftovers,
             MeterRegistry meters) {
+        this.catalog = catalog;
         CheckpointLedger checkpoints = new CheckpointLedger(catalog);
         this.lead = new Lead(
                 self,
@@ -119,6 +121,7 @@ public final class Leader {
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             metrics.review();
+            catalog.noteWorkers(scheduler.workers());
             lead.jobs()
                     .forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
             if (scheduler.settled()) {

@@ -177,7 +177,7 @@ public final class Node implements AutoCloseable {
             sayFarewell(false);
             Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
         } while (!closed
-                && (!worker.idle() || engine.holdsWantedFiles())
+                && (!worker.idle() || engine.holdsWantedFiles() || catalog.isAppointed())
                 && worker.hearsLeader()
                 && watch.elapsed().compareTo(HANDOVER) < 0);
     }

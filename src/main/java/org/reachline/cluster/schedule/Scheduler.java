@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.stream.Collectors;
+import org.reachline.catalog.Catalog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -250,7 +252,20 @@ public final class Scheduler {
         return fleet.background().stream().map(WorkerHost::peer).toList();
     }
 
-    /** Returns the others that stay. */
+    /** Returns the nodes from which the catalog may choose its members. */
+    public Catalog.Workers workers() {
+        return new Catalog.Workers(
+                fleet.all().stream()
+                        .filter(host -> host.hasDisk() && !host.slow && !host.leaving())
+                        .map(WorkerHost::peer)
+                        .toList(),
+                fleet.all().stream()
+                        .filter(WorkerHost::leaving)
+                        .map(host -> host.peer().name())
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Returns the nodes that stay, and are no {@linkplain #backgroundNodes background nodes}. */
     public List<Peer> sparedNodes() {
         Set<WorkerHost> background = Set.copyOf(fleet.background());
         return fleet.all().stream()

@@ -1,0 +1,117 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.reachline.catalog.leftover.RemotePagedTable;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Holding;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+
+/** Tells a {@link Founder} whether a {@link RestartPermit} lets it go on without one member. Calls may block. For one thread. */
+final class AbsentMember {
+    /** By default about 10 s. Machines that start together mostly answer within that of each other. */
+    private static final int TIMEOUTS_AWAITED = 8;
+
+    private final Transport transport;
+    private final MemberTuning tuning;
+    private final Stopwatch unchanged = Stopwatch.createStarted();
+
+    /** The processes of the other members, since the one has been silent. */
+    private List<Long> processes = List.of();
+
+    AbsentMember(Transport transport, MemberTuning tuning) {
+        this.transport = transport;
+        this.tuning = tuning;
+    }
+
+    /** Is to be called while there is a leader, or no member is silent. */
+    void reset() {
+        processes = List.of();
+    }
+
+    /**
+     * Tells whether only one member is silent, and the others have long been too few running for an election. Of three members, the silent one and
+     * one that resumes would be a majority. So there the wait is as long as any {@link Resumption} is possible.
+     */
+    boolean isOverdue(Census census, Roster roster, List<Peer> silent) {
+        List<Peer> members = roster.group().members();
+        List<Long> answering = members.stream()
+                .flatMap(member -> census.of(member).stream())
+                .map(MemberStanding::process)
+                .toList();
+        boolean isOnlyOne = members.size() >= 3
+                && answering.size() == members.size() - 1
+                && silent.stream().allMatch(roster.group()::contains)
+                && census.electable().findAny().isEmpty();
+        if (!isOnlyOne || !answering.equals(processes)) {
+            unchanged.reset().start();
+        }
+        processes = answering;
+        Duration wait = members.size() == 3
+                ? Resumption.LONGEST_BREAK
+                : tuning.electionTimeout().multipliedBy(TIMEOUTS_AWAITED);
+        return unchanged.elapsed().compareTo(wait) >= 0;
+    }
+
+    /**
+     * Returns why the members that have replied may lack an acknowledged write. Once they are closed, the lack of an objection proves that their
+     * best copy has all.
+     */
+    Optional<String> objection(Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
+        if (replies.values().stream().anyMatch(reply -> reply.copies().stream().noneMatch(AbsentMember::isSound))) {
+            return Optional.of("not all others have their own, sound disks");
+        }
+        return replies.entrySet().stream()
+                .flatMap(reply -> reply.getValue().copies().stream()
+                        .map(Holding::copy)
+                        .filter(copy -> copy.condition() == CopySummary.Condition.READ)
+                        .map(copy -> Map.entry(reply.getKey(), copy)))
+                .max(Map.Entry.comparingByValue(CopySummary.PREFERENCE))
+                .map(best -> objection(roster, best.getKey(), best.getValue()))
+                .orElse(Optional.of("no other's copy can be read"));
+    }
+
+    /** Returns why a copy may lack an acknowledged write, although it is the best of all members but one. */
+    private Optional<String> objection(Roster roster, Peer holder, CopySummary copy) {
+        Optional<RestartPermit> permit;
+        try {
+            permit = RestartPermit.of(
+                            RemotePagedTable.ofCopy(transport, holder, copy.digest())
+                                    .readIfWhole(RestartPermit.KEY),
+                            roster.lineage().id())
+                    .filter(found -> found.allowsFoundingOf(roster.group()));
+        } catch (IOException e) {
+            return Optional.of("the copy of %s cannot be read: %s".formatted(holder.name(), e.getMessage()));
+        }
+        if (permit.isEmpty()) {
+            return Optional.of("no worker on another machine is a witness of the last writes");
+        }
+        List<Peer> witnesses = permit.get().witnesses();
+        Map<Peer, Reach> attested = new CatalogRequest.Attest(permit.get().number(), Reach.NONE)
+                .sendToAll(transport, witnesses, Census.TIMEOUT);
+        return witnesses.stream()
+                .flatMap(witness -> !attested.containsKey(witness)
+                        ? Stream.of("the witness %s is silent too, or has lost its disk".formatted(witness.name()))
+                        : copy.reaches(attested.get(witness))
+                                ? Stream.empty()
+                                : Stream.of("the witness %s knows of later writes".formatted(witness.name())))
+                .findFirst();
+    }
+
+    /** A copy that a group still runs on is judged once it is closed. */
+    private static boolean isSound(Holding held) {
+        return held.vouched() || held.copy().condition() == CopySummary.Condition.RUNNING;
+    }
+}

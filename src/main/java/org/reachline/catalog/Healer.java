@@ -1,0 +1,187 @@
+package org.reachline.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.catalog.raft.Replica;
+import org.reachline.platform.concurrent.ThreadStarter;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the members during one lead, as the operator or a {@link MemberPlan} says, and keeps a {@link RestartPermit} for them. It acts by itself
+ * only once it has been told of the workers, and then on a thread of its own. Thread-safe.
+ */
+final class Healer {
+    private static final Logger LOG = LoggerFactory.getLogger(Healer.class);
+    private static final Duration STEP = Duration.ofMillis(200);
+
+    /** By default 30 s, in which a process that restarts is back. A replacement costs one copy of the catalog. */
+    private static final int TIMEOUTS_UNTIL_GONE = 25;
+
+    /** By default about 10 s, so that a node which keeps crashing is not appointed. */
+    private static final int TIMEOUTS_UNTIL_PROVEN = 8;
+
+    private static final Duration PASSED_OVER_FOR = Duration.ofMinutes(1);
+
+    private final Transport transport;
+    private final Replica replica;
+    private final Catalog.Lead lead;
+    private final String catalogId;
+    private final Duration electionTimeout;
+    private final PermitKeeper permits;
+    private final Stopwatch age = Stopwatch.createStarted();
+    private final AtomicReference<Catalog.@Nullable Workers> workers = new AtomicReference<>();
+
+    /** For how long each worker has been well without a break, from the longest. */
+    private final Map<Peer, Stopwatch> wellFor = new LinkedHashMap<>();
+
+    /** The workers that could not be made members or witnesses. */
+    private final Cache<String, Boolean> passedOver =
+            CacheBuilder.newBuilder().expireAfterWrite(PASSED_OVER_FOR).build();
+
+    Healer(Transport transport, Replica replica, Catalog.Lead lead, String catalogId, MemberTuning tuning) {
+        this.transport = transport;
+        this.replica = replica;
+        this.lead = lead;
+        this.catalogId = catalogId;
+        electionTimeout = tuning.electionTimeout();
+        permits = new PermitKeeper(transport, lead, catalogId);
+    }
+
+    void note(Catalog.Workers latest) {
+        if (workers.getAndSet(latest) == null) {
+            ThreadStarter.start("catalog-healer", this::run);
+        }
+    }
+
+    /** Begins to add or remove one member. It may block. A permit ends first if it counts on that member, since no write could end it afterwards. */
+    synchronized CompletableFuture<Void> regroup(Group wanted) throws IOException {
+        if (!replica.members().members().stream().allMatch(wanted::contains)) {
+            permits.withdraw();
+        }
+        return replica.regroup(wanted);
+    }
+
+    /** Notes that the operator has decided whether a node is a member. It blocks. */
+    synchronized void forget(String name) {
+        Appointments before = appointments();
+        if (!before.without(name).equals(before)) {
+            before.without(name).writeTo(lead).join();
+        }
+    }
+
+    Appointments appointments() {
+        return Appointments.of(lead.get(Appointments.KEY), catalogId, replica.members());
+    }
+
+    private void run() {
+        while (!lead.ended().isDone()) {
+            try {
+                step(requireNonNull(workers.get()));
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("Could not look after the catalog's members", e);
+            }
+            Uninterruptibles.sleepUninterruptibly(STEP);
+        }
+    }
+
+    private synchronized void step(Catalog.Workers latest) throws IOException {
+        wellFor.keySet().retainAll(Set.copyOf(latest.well()));
+        latest.well().forEach(worker -> wellFor.computeIfAbsent(worker, _ -> Stopwatch.createStarted()));
+        Group members = replica.settledMembers().orElse(null);
+        if (members == null || replica.glance().joining() != null) {
+            return;
+        }
+        MemberPlan plan = planFor(members, latest);
+        Optional<Peer> change = plan.next(this::isProven);
+        if (change.isPresent() && isListStored(members)) {
+            make(change.get(), members, plan.appointments());
+        } else if (change.isEmpty()) {
+            int size = Math.min(members.members().size(), plan.appointments().named(members));
+            permits.review(members, RestartPermit.copiesFor(size), plan.spares(), replica.reach()).forEach(worker -> passedOver.put(worker.name(), true));
+        }
+    }
+
+    private MemberPlan planFor(Group members, Catalog.Workers latest) {
+        Map<String, Peer> inSession = Maps.uniqueIndex(latest.well(), Peer::name);
+        Duration patience = electionTimeout.multipliedBy(TIMEOUTS_UNTIL_GONE);
+        return new MemberPlan(
+                // A connection file may have another label for a machine than the node itself.
+                new Group(members.members().stream()
+                        .map(member -> inSession.getOrDefault(member.name(), member))
+                        .toList()),
+                appointments(),
+                transport.self().name(),
+                namesOf(members, name -> !replica.hears(name)),
+                namesOf(
+                        members,
+                        name -> age.elapsed().compareTo(patience) >= 0
+                                && replica.outage(name).compareTo(patience) >= 0),
+                latest.leaving(),
+                wellFor.keySet().stream()
+                        .filter(worker -> passedOver.getIfPresent(worker.name()) == null)
+                        .toList());
+    }
+
+    private boolean isProven(Peer worker) {
+        Stopwatch time = wellFor.get(worker);
+        return time != null && time.elapsed().compareTo(electionTimeout.multipliedBy(TIMEOUTS_UNTIL_PROVEN)) >= 0;
+    }
+
+    /** The next founding goes by the stored list, which must thus be at most one change behind. */
+    private boolean isListStored(Group members) {
+        List<Peer> heard = members.members().stream()
+                .filter(member -> replica.hears(member.name()))
+                .toList();
+        Map<Peer, MemberStanding> standings = new CatalogRequest.Look(null).sendToAll(transport, heard, Census.TIMEOUT);
+        return members.hasMajority(member -> Optional.ofNullable(standings.get(member))
+                .filter(standing -> standing.hasStored(members))
+                .isPresent());
+    }
+
+    private void make(Peer node, Group members, Appointments appointments) throws IOException {
+        String name = node.name();
+        boolean adds = members.member(name).isEmpty();
+        (adds ? appointments.adding(node) : appointments.removing(node))
+                .writeTo(lead)
+                .join();
+        Group wanted = adds ? members.with(node) : members.without(name);
+        var _ = regroup(wanted).whenComplete((_, failure) -> {
+            if (failure == null) {
+                LOG.info("{} {}: the catalog's members are now {}", adds ? "Added" : "Removed", name, wanted.names());
+            } else if (adds) {
+                passedOver.put(name, true);
+                LOG.warn("Could not make {} a member: {}", name, Throwables.getRootCause(failure).getMessage());
+            }
+        });
+    }
+
+    private static Set<String> namesOf(Group members, Predicate<String> wanted) {
+        return members.names().stream().filter(wanted).collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,79 @@
+package org.reachline.catalog;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * Which node a leader should add to the catalog's members, or remove. It only computes.
+ *
+ * <p>The catalog is to have as many members as the operator has named, or five if at least three are named and there are five machines. So the
+ * named members stay a majority as long as they are well, and all workers may go away at once.
+ *
+ * @param members each with the label of its machine
+ * @param quiet the members that have missed the leader's last call
+ * @param gone those of them that have been silent for long
+ * @param leaving the nodes that are being stopped or drained
+ * @param workers the nodes that are well, from the best
+ */
+record MemberPlan(
+        Group members,
+        Appointments appointments,
+        String leader,
+        Set<String> quiet,
+        Set<String> gone,
+        Set<String> leaving,
+        List<Peer> workers) {
+    private static final int FULL_SIZE = 5;
+    private static final int LEAST_NAMED_TO_GROW = 3;
+
+    /** Returns the node to add, or the member to remove. A worker is added only if it {@code isProven}, and is awaited until then. */
+    Optional<Peer> next(Predicate<Peer> isProven) {
+        List<Peer> staying =
+                members.members().stream().filter(member -> !isOut(member)).toList();
+        List<Peer> spares = spares();
+        int named = appointments.named(members);
+        boolean grows = named >= LEAST_NAMED_TO_GROW && staying.size() + spares.size() >= FULL_SIZE;
+        int wanted = grows ? Math.max(named, FULL_SIZE) : named;
+        // While a member may yet be lost, no change is made that the catalog can do without.
+        boolean isCalm = gone.containsAll(quiet);
+
+        Optional<Peer> surplus = members.members().stream()
+                .filter(member -> isOut(member) || (isCalm && appointments.hasAppointed(member)))
+                .min(Comparator.<Peer, Boolean>comparing(member -> !gone.contains(member.name()))
+                        .thenComparing(member -> !isOut(member))
+                        .thenComparing(member -> member.name().equals(leader)));
+        if (members.members().size() > wanted && surplus.isPresent()) {
+            return surplus;
+        }
+        Optional<Peer> returned = workers.stream()
+                .filter(worker -> appointments.hasDisplaced(worker.name()))
+                .findFirst();
+        boolean lacksOne = staying.size() < wanted && (isCalm || staying.size() < members.members().size());
+        return returned.filter(isProven)
+                .or(() -> spares.stream().filter(_ -> lacksOne).filter(isProven).findFirst());
+    }
+
+    /** Returns one worker of each machine that has no member who stays. */
+    List<Peer> spares() {
+        Set<String> machines = new HashSet<>();
+        members.members().stream().filter(member -> !isOut(member)).forEach(member -> machines.add(member.machine()));
+        return workers.stream()
+                .filter(worker -> members.member(worker.name()).isEmpty() && machines.add(worker.machine()))
+                .toList();
+    }
+
+    /** If named members leave too, the whole cluster may be stopping, and is to start again as it was. */
+    private boolean isOut(Peer member) {
+        return gone.contains(member.name())
+                || (leaving.contains(member.name())
+                        && appointments.hasAppointed(member)
+                        && members.members().stream()
+                                .noneMatch(other -> leaving.contains(other.name()) && !appointments.hasAppointed(other)));
+    }
+}

@@ -1,0 +1,98 @@
+package org.reachline.catalog;
+
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a {@link RestartPermit} that fits the members and the witnesses, during one lead. Calls block, and throw once the lead has ended. For
+ * one thread at a time.
+ */
+final class PermitKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(PermitKeeper.class);
+
+    /** A write needs at most one of them, and a founding without a member needs all. */
+    private static final int WITNESSES = 2;
+
+    private static final int LEAST_MEMBERS = 3;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Transport transport;
+    private final Catalog.Lead lead;
+    private final String catalogId;
+
+    PermitKeeper(Transport transport, Catalog.Lead lead, String catalogId) {
+        this.transport = transport;
+        this.lead = lead;
+        this.catalogId = catalogId;
+    }
+
+    /**
+     * Replaces the permit unless it fits.
+     *
+     * @param copies how many nodes must have each write
+     * @param candidates the workers that may be witnesses, from the best
+     * @param reach how far the log goes
+     * @return the candidates that were asked, and could not be enrolled
+     */
+    List<Peer> review(Group members, int copies, List<Peer> candidates, Reach reach) {
+        boolean needsWitness = copies > members.members().size() / 2 + 1;
+        List<Peer> wanted = candidates.stream().limit(needsWitness ? WITNESSES : 0).toList();
+        if (present()
+                .filter(permit -> permit.allowsFoundingOf(members) && permit.copies() == copies)
+                .filter(permit -> needsWitness || permit.witnesses().isEmpty())
+                .filter(permit -> permit.witnesses().size() >= wanted.size() && allAnswer(permit))
+                .isPresent()) { return List.of(); }
+        withdraw();
+        long number = RANDOM.nextLong();
+        List<Peer> witnesses = List.copyOf(new CatalogRequest.Enrol(number, reach)
+                .sendToAll(transport, wanted, Census.TIMEOUT)
+                .keySet());
+        if (members.members().size() >= LEAST_MEMBERS &&  needsWitness == !witnesses.isEmpty()) {
+            RestartPermit permit = new RestartPermit(catalogId, number, members, witnesses, copies, false);
+            write(permit);
+            write(permit.withGrant(true));
+            LOG.info(
+                    "The catalog can start again without one of its members {}{}",
+                    members.names(),
+                    witnesses.isEmpty()
+                            ? ""
+                            : ", with the witnesses "
+                                    + witnesses.stream().map(Peer::name).sorted().toList()); }
+        return wanted.stream().filter(candidate -> !witnesses.contains(candidate)).toList(); }
+
+    /** Afterwards a majority is enough for a write, and a founding needs all members. */
+    void withdraw() {
+        present().ifPresent(permit -> {
+            write(permit.withGrant(false));
+            lead.write(Map.of(), Set.of(RestartPermit.KEY)).join();
+            LOG.info("For now the catalog needs all its members to start again");
+        });
+    }
+
+    private boolean allAnswer(RestartPermit permit) {
+        return new CatalogRequest.Attest(permit.number(), Reach.NONE)
+                        .sendToAll(transport, permit.witnesses(), Census.TIMEOUT)
+                        .size()
+                == permit.witnesses().size();
+    }
+
+    private Optional<RestartPermit> present() {
+        return RestartPermit.of(lead.get(RestartPermit.KEY), catalogId);
+    }
+
+    private void write(RestartPermit permit) {
+        lead.write(Map.of(RestartPermit.KEY, Cbor.write(permit)), Set.of()).join();
+    }
+}

@@ -1,0 +1,72 @@
+package org.reachline.catalog.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.reachline.catalog.protocol.Reach;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
+
+/**
+ * How far the catalog's log goes, as a witness of a {@link org.reachline.catalog.protocol.RestartPermit} stores it. The file is named like one of
+ * the {@link Birthmarks}, so a node with a backup of it is no witness. For one thread.
+ */
+public record WitnessNote(CatalogFolder catalog) {
+    private static final int VERSION = 1;
+
+    record Note(long permit, Reach reach) {}
+
+    /** Makes this node a witness of a new permit, and of no other. */
+    public void enrol(long permit, Reach reach) throws IOException {
+        write(new Note(permit, reach));
+    }
+
+    /** Raises the note to a reach, and returns the furthest so far. Throws unless this node has been the permit's witness all along. */
+    public Reach attest(long permit, Reach reach) throws IOException {
+        Reach known = reachUnder(permit);
+        if (!reach.isBeyond(known)) {
+            return known;
+        }
+        write(new Note(permit, reach));
+        return reach;
+    }
+
+    private Reach reachUnder(long permit) throws IOException {
+        Reach furthest = null;
+        // A crash in the middle of a write leaves two files.
+        for (Path file : Folders.list(folder())) {
+            if (file.endsWith(Birthmarks.rightName(file))) {
+                Note note =
+                        ChecksummedFile.read(file, VERSION, (_, body) -> Cbor.read(body.readAllBytes(), Note.class));
+                if (note.permit() == permit && (furthest == null || note.reach().isBeyond(furthest))) {
+                    furthest = note.reach();
+                }
+            }
+        }
+        if (furthest == null) {
+            throw new IOException("this node is no witness of the catalog, or has lost its note");
+        }
+        return furthest;
+    }
+
+    private void write(Note note) throws IOException {
+        Path draft = Files.createDirectories(folder()).resolve("draft");
+        catalog.makePrivate();
+        List<Path> earlier = Folders.list(folder());
+        ChecksummedFile.write(draft, VERSION, body -> body.write(Cbor.write(note)));
+        Path file = Files.move(draft, draft.resolveSibling(Birthmarks.rightName(draft)), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(folder());
+        for (Path outdated : earlier) {
+            if (!outdated.equals(file)) {
+                Files.deleteIfExists(outdated);
+            }
+        }
+    }
+
+    private Path folder() {
+        return catalog.folder().resolve("attested");
+    }
+}

@@ -22,7 +22,7 @@ final class FoundingTimer {
     private enum Stage {
         /** Enough members run for an election. */
         ELECTING,
-        /** Enough members are pledged to one group, and some are at work on their copies. */
+        /** Enough members are pledged to one group, and some are at work on their copies, or elect with slow syncs. */
         COPYING,
         PLEDGED,
         IDLE
@@ -83,7 +83,8 @@ final class FoundingTimer {
                 .toList();
         List<Long> pledges = standings.stream().map(MemberStanding::pledge).toList();
         if (census.electable().findAny().isPresent()) {
-            return new Situation(Stage.ELECTING, pledges);
+            boolean isSlow = standings.stream().anyMatch(member -> member.run() != null && member.busy());
+            return new Situation(isSlow ? Stage.COPYING : Stage.ELECTING, pledges);
         }
         boolean enough = pledges.stream()
                 .anyMatch(group -> group != 0 && Collections.frequency(pledges, group) > pledges.size() / 2);

@@ -35,7 +35,7 @@ class SlowSyncTest {
     }
 
     @Test
-    @KnownIssue(because = "a vote needs syncs, and an election's time is fixed", failsWith = "a new leader")
+    
     void theMembersElectALeaderThoughEverySyncOutlastsAnElection(@TempDir Path root) throws IOException {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
                 TestGroup group = new TestGroup(root, 3)) {

@@ -12,7 +12,7 @@ import org.reachline.platform.transport.Peer;
  * @param holdsCopy whether it has a copy of this catalog that it has not set aside
  * @param ofCopy the list under which its current copy was made, whichever catalog's that is
  * @param pledge the {@linkplain GroupId#random group} that it waits for, is joining or runs in, or else 0
- * @param busy whether it is closing, reading, seeding or opening a copy, which may take long
+ * @param busy whether it is closing, reading, seeding or opening a copy, or electing with slow syncs, which may take long
  * @param awaitsRecovery whether it has found that the members' disks may lack writes, so that only a recovery starts the catalog
  */
 public record MemberStanding(

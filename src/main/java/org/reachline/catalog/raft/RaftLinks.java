@@ -178,10 +178,11 @@ final class RaftLinks implements RaftServerRpc {
         if (isNewcomer) {
             setbacks.requireFew();
         }
-        boolean mayWaitForSync = kind == CatalogRequest.Raft.Kind.APPEND && !isNewcomer;
+        Duration timeout = kind == CatalogRequest.Raft.Kind.VOTE ? replica.voteTimeout() : TIMEOUT;
+ boolean mayWaitForSync = kind == CatalogRequest.Raft.Kind.APPEND && !isNewcomer;
         CompletableFuture<CatalogRequest.Raft.Reply> sent = new CatalogRequest.Raft(
                         transport.self(), own.ticket(), own.group(), kind, ticket, message.toByteArray())
-                .send(transport, peer, mayWaitForSync ? syncWait.longest() : TIMEOUT);
+                .send(transport, peer, mayWaitForSync ? syncWait.longest() : timeout);
         // A member whose disk takes longer than this is shown as down, although the wait goes on.
         var _ = sent.copy()
                 .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

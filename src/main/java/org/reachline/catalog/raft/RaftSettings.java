@@ -1,5 +1,6 @@
 package org.reachline.catalog.raft;
 
+import java.time.Duration;
 import java.io.File;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -45,9 +46,19 @@ final class RaftSettings {
         };
     }
 
+    /** Ratis reads the least before the most, so these may rise at any moment. They may fall only while it does not go by them. */
+    static void setFirstElectionTimeout(RaftProperties settings, Duration least) {
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, longest(least.toMillis()));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, millis(least.toMillis()));
+    }
+
+    private static TimeDuration longest(long electionMillis) {
+        return millis(electionMillis * 7 / 4);
+    }
+
     private static void setTimes(RaftProperties settings, long electionMillis) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(settings, millis(electionMillis));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, millis(electionMillis * 7 / 4));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(settings, longest(electionMillis));
         RaftServerConfigKeys.Rpc.setSleepTime(settings, millis(electionMillis / 10));
         // A follower that overslept by more than this skips its election, which a busy core must not cause forever.
         RaftServerConfigKeys.setSleepDeviationThreshold(settings, millis(electionMillis));

@@ -70,6 +70,7 @@ public final class Replica implements AutoCloseable {
     private final RaftGate gate;
     private final RaftClient client;
     private final HangWatch hangWatch;
+    private final ElectionPace pace;
 
     /** Keeps the calls of other members apart, so that no vote falls between a survey's ticket and its standing. */
     private final Object calls = new Object();
@@ -93,7 +94,8 @@ public final class Replica implements AutoCloseable {
         links = new RaftLinks(transport, guard, this, machine, new SyncWait(tuning));
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
-        membership = new Membership(division, admission, this::last);
+        pace = new ElectionPace(division, tuning, new DiskProbe(copy.folder()));
+ membership = new Membership(division, admission, this::last);
         leaderWatch = new LeaderWatch(
                 transport,
                 links.tickets(),
@@ -204,6 +206,16 @@ public final class Replica implements AutoCloseable {
     public boolean hasSyncedOn(Peer member, long index) {
         return members().contains(member)
                 && (member.name().equals(self.name()) ? hasSynced(index) : links.matchIndex(member.name()) >= index);
+    }
+
+    /** Tells whether this member has no leader, and gives elections more time since its syncs are slow. */
+    public boolean electsSlowly() {
+        return pace.isStretched();
+    }
+
+    /** Returns how long a vote may take. */
+    Duration voteTimeout() {
+        return Comparators.max(RaftLinks.TIMEOUT, pace.timeout());
     }
 
     /** Returns why this run cannot go on. */
@@ -317,13 +329,12 @@ public final class Replica implements AutoCloseable {
         scrubber.takeTurnIfDue();
         membership.review();
         Optional<Peer> leader = leader();
-        if (leader.isPresent()
-                && membership.hasReachedFloor()
+ pace.review(leader.isPresent());
+ if (leader.isPresent() && membership.hasReachedFloor()
                 && division.getInfo().isFollower()) {
             var _ = leaderWatch.review(leader.get());
         }
-        if (links.hasStoppedCanvassing(
-                membership.hasReachedFloor() && division.getInfo().isCandidate())) {
+        if (links.hasStoppedCanvassing( !pace.isStretched() && membership.hasReachedFloor() && division.getInfo().isCandidate())) {
             fail("its election has stopped");
         }
     }

@@ -1,0 +1,86 @@
+package org.reachline.catalog.raft;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import java.lang.reflect.Field;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.RaftServer;
+import org.reachline.catalog.disk.DiskProbe;
+
+/**
+ * Stretches the election's timeouts while a member has no leader and its syncs are slow, since each vote waits for one or two of them. This changes
+ * only when a member stands and when it gives an election up. One thread reviews it, and any may ask.
+ */
+final class ElectionPace {
+    private static final int SYNCS_PER_TIMEOUT = 3;
+
+    /** A member may sleep through a whole timeout after its disk has come back. */
+    private static final int TIMEOUTS_PER_DISK_PATIENCE = 3;
+
+    private final RaftServer.Division division;
+    private final MemberTuning tuning;
+    private final DiskProbe probe;
+
+    /** Ratis fixes its timeouts when it starts. Only those of a first election does it read anew, while this private flag is set. */
+    private final AtomicBoolean isFirstElection;
+
+    private final Stopwatch sinceProbe = Stopwatch.createUnstarted();
+    private CompletableFuture<Duration> probing = CompletableFuture.completedFuture(Duration.ZERO);
+    private Duration lastSync = Duration.ZERO;
+    private volatile Duration timeout;
+
+    ElectionPace(RaftServer.Division division, MemberTuning tuning, DiskProbe probe) {
+        this.division = division;
+        this.tuning = tuning;
+        this.probe = probe;
+        timeout = tuning.electionTimeout();
+        try {
+            Field flag = division.getClass().getDeclaredField("firstElectionSinceStartup");
+            flag.setAccessible(true);
+            isFirstElection = (AtomicBoolean) flag.get(division);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis keeps its timeouts otherwise", e);
+        }
+    }
+
+    /** Returns the least time that an election has at present. */
+    Duration timeout() {
+        return timeout;
+    }
+
+    boolean isStretched() {
+        return !timeout.equals(tuning.electionTimeout());
+    }
+
+    /** Is to be called about ten times a second. */
+    void review(boolean hasLeader) {
+        Duration wanted = Comparators.max(
+                tuning.electionTimeout(),
+                Comparators.min(
+                        hasLeader ? Duration.ZERO : timeOfASync().multipliedBy(SYNCS_PER_TIMEOUT),
+                        tuning.diskPatience().dividedBy(TIMEOUTS_PER_DISK_PATIENCE)));
+        if (wanted.compareTo(timeout) > 0) {
+            timeout = wanted;
+            RaftSettings.setFirstElectionTimeout(division.getRaftServer().getProperties(), wanted);
+            isFirstElection.set(true);
+        } else if (isStretched() && wanted.equals(tuning.electionTimeout())) {
+            timeout = wanted;
+            isFirstElection.set(false);
+        }
+    }
+
+    /** A probe that is under way counts with its time so far. */
+    private Duration timeOfASync() {
+        if (probing.isDone()) {
+            lastSync = probing.join();
+            if (!sinceProbe.isRunning() || sinceProbe.elapsed().compareTo(tuning.electionTimeout()) >= 0) {
+                sinceProbe.reset().start();
+                Stopwatch time = Stopwatch.createStarted();
+                probing = probe.start().handle((_, _) -> time.elapsed());
+            }
+        }
+        return probing.isDone() ? lastSync : Comparators.max(lastSync, sinceProbe.elapsed());
+    }
+}

@@ -137,6 +137,13 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         return runner.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
     }
 
+    /** Tells whether this node's address has been among the members, and is not in the newest list. */
+    public boolean isFormerMember() {
+        return seat.roster()
+                .filter(list -> list.hasSeen(transport.self()) && !list.group().contains(transport.self()))
+                .isPresent();
+    }
+
     /** Tells whether a leader has made this worker a member, and has not taken that back. It may wait for the disk. */
     public boolean isAppointed() {
         try {

@@ -197,7 +197,7 @@ final class CatalogCommand {
     }
 
     private static ClusterFile read(ConnectionOption connection) throws IOException {
-        ClusterFile cluster = connection.read();
+        ClusterFile cluster = connection.read().withCatalog(connection.members().all());
         if (!Files.exists(changing(connection))) {
             return cluster;
         }

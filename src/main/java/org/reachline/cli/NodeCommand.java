@@ -90,7 +90,7 @@ final class NodeCommand implements Callable<Integer> {
                     self.port(),
                     config.threads(),
                     config.memoryBytes() >> 20);
-            node.whenCatalogMember().join();
+            node.whenClientsMayAsk().join();
             InetSocketAddress api = new InetSocketAddress(listenHost, ClusterFile.apiPort(self));
             try (ApiServer server = serve(node, cluster, api, !cluster.lists(self));
                     var _ = warms ? MemberWarmUp.start(cluster, self) : null) {

@@ -57,7 +57,7 @@ final class TokenCommand {
             checkArgument(
                     holdsToken(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
         }
-        try (ClusterClient client = new ClusterClient(cluster)) {
+        try (ClusterClient client = connection.open()) {
             IssuedToken issued = client.createToken(name, Objects.requireNonNullElse(lifetime, Token.DEFAULT_LIFETIME));
             // Access that was given to a group stays, but no token is meant for everyone.
             if (Files.exists(file)
@@ -65,7 +65,7 @@ final class TokenCommand {
                             Files.getPosixFilePermissions(file), PosixFilePermissions.fromString("------rw-"))) {
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
-            cluster.forClient(issued.token()).write(file);
+            cluster.withCatalog(connection.members().all()).forClient(issued.token()).write(file);
             spec.commandLine()
                     .getOut()
                     .println("Wrote " + file + ". Give it to " + name + " alone. It expires at " + issued.expires()
@@ -78,7 +78,8 @@ final class TokenCommand {
             @Mixin ConnectionOption connection,
             @Parameters(paramLabel = "NAME", description = "The name that the tokens were made for.") String name)
             throws IOException {
-        try (ClusterClient client = new ClusterClient(operatorsFile(connection))) {
+        var _ = operatorsFile(connection);
+ try (ClusterClient client = connection.open()) {
             checkArgument(
                     client.revokeTokens(name), "the cluster knows no token of %s; is the name spelled right?", name);
         }

@@ -1,5 +1,6 @@
 package org.reachline.cli.checking;
 
+import org.reachline.cli.option.CacheFolder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -22,8 +23,6 @@ import picocli.CommandLine.Spec;
 
 /** Where models are checked: on a cluster if one is named, and else on this machine. */
 public final class Venue {
-    /** Nothing can be written below it, so a user without a home keeps nothing. */
-    private static final Path NO_HOME = Path.of("/dev/null");
 
     @Spec
     private CommandSpec command;
@@ -70,7 +69,7 @@ public final class Venue {
 
     /** Returns the folder for this machine's store, checkpoints and temporary files. */
     public Path folder() {
-        Path folder = data == null ? cacheFolder() : data;
+        Path folder = data == null ? CacheFolder.ofUser() : data;
         checkArgument(Files.isDirectory(folder) || !Files.exists(folder), "%s is not a folder", folder);
         return folder;
     }
@@ -89,22 +88,5 @@ public final class Venue {
                 limits.threads(),
                 options,
                 old);
-    }
-
-    private static Path cacheFolder() {
-        return variable("XDG_CACHE_HOME")
-                .orElseGet(() -> variable("HOME")
-                        .or(() -> absolute(System.getProperty("user.home")))
-                        .orElse(NO_HOME)
-                        .resolve(".cache"))
-                .resolve("reachline");
-    }
-
-    private static Optional<Path> variable(String name) {
-        return absolute(System.getenv(name));
-    }
-
-    private static Optional<Path> absolute(@Nullable String path) {
-        return Optional.ofNullable(path).map(Path::of).filter(Path::isAbsolute);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cli.option;
 
+import org.reachline.cluster.web.KnownMembers;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -57,7 +58,12 @@ public final class ConnectionOption {
         return content;
     }
 
+    /** Returns the file's members, and those that earlier commands have learned with it. */
+    public KnownMembers members() throws IOException {
+        return new KnownMembers(read(), CacheFolder.ofUser().resolve("members"));
+    }
+
     public ClusterClient open() throws IOException {
-        return new ClusterClient(read());
+        return new ClusterClient(members());
     }
 }

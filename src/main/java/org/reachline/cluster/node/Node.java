@@ -65,12 +65,14 @@ public final class Node implements AutoCloseable {
     private final NodeWorker worker;
     private final JobService jobs;
     private final GraphService graphs;
+    private final boolean isListed;
     private volatile boolean closed;
 
     private Node(NodeConfig config, Closer parts) throws IOException {
         this.parts = parts;
         lock(config.data());
         Peer self = config.self();
+ isListed = config.cluster().lists(self);
         NettyTransport transport = own(new NettyTransport(
                 self,
                 new InetSocketAddress(config.listenHost(), self.port()),
@@ -96,7 +98,7 @@ public final class Node implements AutoCloseable {
                         .isPresent()));
         Roles roles = new Roles(self, catalog, leftovers, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
-        jobs = new RemoteJobService(transport, catalog::leader, catalog::isInCatalog);
+        jobs = new RemoteJobService(transport, () -> catalog.isMember() ? catalog.leader() : worker.leader(), catalog::isInCatalog, catalog::listedMembers);
         graphs = new StretchRelay(transport, jobs, engine.graphs());
         transport.converse(Topic.SCHEDULE, loop.start(roles));
     }
@@ -143,12 +145,12 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Returns the cluster's jobs. Only a catalog member can reach them. */
+    /** Returns the cluster's jobs. */
     public JobService jobs() {
         return jobs;
     }
 
-    /** Returns what an export needs of the cluster. Only a catalog member can give it. */
+    /** Returns what an export needs of the cluster. */
     public GraphService graphs() {
         return graphs;
     }
@@ -158,8 +160,8 @@ public final class Node implements AutoCloseable {
         return worker.idle() && !catalog.isMember();
     }
 
-    /** Completes when this node is a member of the catalog, which for most nodes is never. */
-    public CompletableFuture<Void> whenCatalogMember() {
+    /** Completes when this node is a member of the catalog, or a former one that its connection file names. For most nodes that is never. */
+ public CompletableFuture<Void> whenClientsMayAsk() {
         CompletableFuture<Void> joined = new CompletableFuture<>();
         pollMembership(joined);
         return joined;
@@ -207,8 +209,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void pollMembership(CompletableFuture<Void> joined) {
-        if (catalog.isMember()) {
-            joined.complete(null);
+        if (catalog.isMember() || (isListed && catalog.isFormerMember())) { joined.complete(null);
         } else if (!closed) {
             ThreadPools.delaying(Duration.ofMillis(POLL_MILLIS)).execute(() -> pollMembership(joined));
         }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import java.util.List;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ public final class Readiness {
      * Fails if the leader will never take it.
      */
     public static CompletableFuture<Boolean> of(Peer node, boolean asMember, Transport transport) {
-        return new RemoteJobService(transport, () -> Optional.of(node), String::isEmpty)
+        return new RemoteJobService(transport, () -> Optional.of(node), String::isEmpty, List::of)
                 .ready(asMember)
                 .exceptionallyCompose(failure -> Failures.cause(failure) instanceof RefusedException refusal
                         ? CompletableFuture.failedFuture(

@@ -1,5 +1,7 @@
 package org.reachline.cluster.protocol;
 
+import org.reachline.platform.transport.Peer;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,14 @@ import org.reachline.cluster.UnknownJobException;
 public interface JobService extends TokenService {
     /** Returns this service for a token's holder. A call that reaches the leader after the token has ended fails with {@link EndedTokenException}. */
     JobService withToken(String digest);
+
+    /** The node that answers, and the catalog's members as it knows them. */
+    record Members(Peer self, List<Peer> members) {}
+
+    /** Is quick, and needs no leader. */
+    default Optional<Members> members() {
+        return Optional.empty();
+    }
 
     /** Tells whether these are the jobs of the catalog with an id, or of one that replaces it. Is quick. */
     default boolean isOfCatalog(String id) {

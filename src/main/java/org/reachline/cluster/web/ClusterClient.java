@@ -55,11 +55,20 @@ public final class ClusterClient implements AutoCloseable {
     private final CredentialFilter filter;
 
     public ClusterClient(ClusterFile cluster) {
-        this(cluster, new ClientPatience(AwakeClock.OF_PROCESS::nanos));
+        this(new KnownMembers(cluster, null));
+    }
+
+    public ClusterClient(KnownMembers known) {
+        this(known, new ClientPatience(AwakeClock.OF_PROCESS::nanos));
     }
 
     ClusterClient(ClusterFile cluster, ClientPatience patience) {
-        members = new Failover(cluster, patience);
+        this(new KnownMembers(cluster, null), patience);
+    }
+
+    private ClusterClient(KnownMembers known, ClientPatience patience) {
+        ClusterFile cluster = known.cluster();
+        members = new Failover(known, patience);
         uploads = new JobUploads(members);
         filter = new CredentialFilter(cluster.credentials());
         token = Token.parse(cluster.credentials().secret());

@@ -47,6 +47,7 @@ final class Failover implements AutoCloseable {
     private static final Set<Integer> WITH_BODY = Set.of(200, 201);
 
     private final ClusterFile cluster;
+    private final KnownMembers known;
     private final ClientPatience patience;
     private final HttpClient http;
     private final Set<Peer> failed = ConcurrentHashMap.newKeySet();
@@ -54,8 +55,9 @@ final class Failover implements AutoCloseable {
     /** The members whose last reply was late, as on a machine that swaps. The others are asked first. */
     private final Set<Peer> late = ConcurrentHashMap.newKeySet();
 
-    Failover(ClusterFile cluster, ClientPatience patience) {
-        this.cluster = cluster;
+    Failover(KnownMembers known, ClientPatience patience) {
+ this.known = known;
+ cluster = known.cluster();
         this.patience = patience;
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -149,7 +151,7 @@ final class Failover implements AutoCloseable {
     }
 
     private List<Peer> nextOrder() {
-        return cluster.catalog().stream()
+        return known.all().stream()
                 .sorted(Comparator.<Peer, Boolean>comparing(failed::contains).thenComparing(late::contains))
                 .toList();
     }
@@ -172,6 +174,7 @@ final class Failover implements AutoCloseable {
         }
         Stopwatch watch = Stopwatch.createStarted();
         HttpResponse<byte[]> response = new MemberCall(http, request.build()).complete(wait, timeout);
+        response.headers().firstValue(KnownMembers.HEADER).ifPresent(header -> known.learn(member, header));
         if (watch.elapsed().compareTo(wait.plus(LATE)) > 0) {
             late.add(member);
         } else {

@@ -74,6 +74,7 @@ final class Gate implements Handler {
         }
         Caller caller = admit(context);
         caller.noteIn(context);
+        jobs.members().ifPresent(members -> context.header(KnownMembers.HEADER, KnownMembers.encode(members)));
         connections.usedBy(link.socket(), caller.party());
     }
 

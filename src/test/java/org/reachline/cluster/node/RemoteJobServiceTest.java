@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Optional;
@@ -38,7 +39,7 @@ class RemoteJobServiceTest {
                         CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS));
             });
             JobService jobs = new RemoteJobService(
-                    network.join("member"), () -> Optional.of(MemoryNetwork.peer("leader")), String::isEmpty);
+                    network.join("member"), () -> Optional.of(MemoryNetwork.peer("leader")), String::isEmpty, List::of);
 
             assertThat(IntStream.range(0, CLIENTS)
                             .mapToObj(_ -> jobs.otherResult("j", 1))

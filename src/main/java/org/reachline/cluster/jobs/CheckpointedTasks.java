@@ -1,5 +1,6 @@
 package org.reachline.cluster.jobs;
 
+import org.reachline.cluster.protocol.Protocols;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +10,6 @@ import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.model.canonical.TaskQuestions;
-import org.reachline.platform.store.Release;
 
 /**
  * The tasks of the shared runs that have checkpoints, during one lead. One thread uses it.
@@ -20,7 +20,7 @@ import org.reachline.platform.store.Release;
 public final class CheckpointedTasks {
     private static final String PREFIX = "checkpointed-tasks/";
 
-    /** Only the build that wrote it uses it. */
+    /** It is used only under the {@link Protocols} that {@code release} names. Releases up to 0.6.0 stored their build there. */
     record Entry(String release, TaskQuestions questions, Packed task) {}
 
     private final Catalog.Lead lead;
@@ -52,7 +52,7 @@ public final class CheckpointedTasks {
         if (!spec.questions().equals(TaskQuestions.NONE)
                 && lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + spec.task().size()
                 && byRun.putIfAbsent(spec.run(), spec.questions()) == null) {
-            Entry entry = new Entry(Release.version(), spec.questions(), spec.task());
+            Entry entry = new Entry(Protocols.VERSION, spec.questions(), spec.task());
             var _ = lead.write(Map.of(PREFIX + spec.run(), Records.write(entry)), Set.of());
         }
     }
@@ -66,6 +66,6 @@ public final class CheckpointedTasks {
     private Optional<Entry> read(String key) {
         return lead.get(key)
                 .map(bytes -> Records.read(bytes, Entry.class))
-                .filter(entry -> entry.release().equals(Release.version()));
+                .filter(entry -> entry.release().equals(Protocols.VERSION));
     }
 }

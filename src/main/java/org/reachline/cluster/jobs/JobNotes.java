@@ -1,5 +1,6 @@
 package org.reachline.cluster.jobs;
 
+import org.reachline.cluster.protocol.Protocols;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.platform.store.Cbor;
-import org.reachline.platform.store.Release;
 
 /**
  * What a later leader should know of the unfinished jobs: when each began, whose checkpoints it waits for, and the answers
@@ -34,7 +34,7 @@ public final class JobNotes {
     /**
      * One note, which is filed under {@link #BEGUN}, {@link #LAST_RESORT} or the name of a run.
      *
-     * @param release only the build that wrote an answer uses it
+     * @param release an answer is used only under these {@link Protocols}. Releases up to 0.6.0 stored their build here.
      * @param answer an {@link LeaderOrder.Reply}, or null while the job waits for the run
      */
     record Note(long begunAtAgeMillis, String release, byte @Nullable [] answer) {}
@@ -122,7 +122,7 @@ public final class JobNotes {
                 || lead.freeBytes() >= Catalog.RESERVED_DISK_BYTES + reply.cargoBytes();
         if (fits) {
             beingAnswered.add(reply.run());
-            var _ = put(reply.job(), reply.run(), new Note(0, Release.version(), Cbor.write(reply)))
+            var _ = put(reply.job(), reply.run(), new Note(0, Protocols.VERSION, Cbor.write(reply)))
                     .thenRun(() -> beingAnswered.remove(reply.run()));
         }
         return fits;
@@ -138,7 +138,7 @@ public final class JobNotes {
         return Optional.ofNullable(notes.get(job, run))
                 .filter(Brief::answered)
                 .flatMap(_ -> read(keyOf(job, run)))
-                .filter(note -> note.release().equals(Release.version()))
+                .filter(note -> note.release().equals(Protocols.VERSION))
                 .map(Note::answer)
                 .map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class));
     }
@@ -156,7 +156,7 @@ public final class JobNotes {
     private void putIfAbsent(String job, String name, long ageMillis) {
         Brief known = notes.get(job, name);
         if (known == null || known.answered()) {
-            var _ = put(job, name, new Note(ageMillis, Release.version(), null));
+            var _ = put(job, name, new Note(ageMillis, Protocols.VERSION, null));
         }
     }
 

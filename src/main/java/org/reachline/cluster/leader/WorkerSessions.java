@@ -1,5 +1,6 @@
 package org.reachline.cluster.leader;
 
+import org.reachline.cluster.protocol.Protocols;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,7 +67,7 @@ final class WorkerSessions {
             held.reachBy(sender);
             return;
         }
-        if (!seek.release().equals(release)) {
+        if (!seek.protocols().equals(Protocols.VERSION)) {
             sender.answer(new Packet.OtherRelease(release));
             return;
         }

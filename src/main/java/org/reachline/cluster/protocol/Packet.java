@@ -11,7 +11,7 @@ public sealed interface Packet {
     record Standby(String worker) implements Packet {}
 
     /** A worker asks for a session in place of this one, with the leader of the catalog that has this id or replaces it. */
-    record Seek(Peer worker, String release, String catalogId, long session) implements Packet {
+    record Seek(Peer worker, String protocols, String catalogId, long session) implements Packet {
         /** Tells whether this process has never had a session. */
         public boolean fromNewProcess() {
             return session < 0;
@@ -31,8 +31,8 @@ public sealed interface Packet {
     /** The leader offers none, since a node at another address is in session under the same name. */
     record NameTaken(Peer holder) implements Packet {}
 
-    /** The leader offers none, since it runs another build, whose tasks and answers may mean something else. */
-    record OtherRelease(String leadersRelease) implements Packet {}
+    /** The leader offers none, since it has other {@link Protocols}, so that tasks and answers may mean something else. */
+ record OtherRelease(String leadersRelease) implements Packet {}
 
     /** The leader offers none, since its catalog has been replaced, or was recovered apart from the worker's. */
     record OtherCatalog(Peer leader) implements Packet {}

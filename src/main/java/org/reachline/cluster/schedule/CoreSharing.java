@@ -230,6 +230,9 @@ final class CoreSharing {
             attempts.resize(attempt, Placement.shrunk(attempt.seats(), change.cores()));
         } else {
             attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));
+            if (Placement.gainsFromOtherBuild(attempt, change.cores(), allowed)) {
+                attempts.suspend(attempt);
+            }
         }
     }
 }

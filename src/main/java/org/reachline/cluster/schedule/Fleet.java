@@ -221,11 +221,13 @@ final class Fleet {
         missing.remove(host.peer().name());
         lostAtMillis.remove(host.peer().name());
         host.catalogMember = isMember(host);
+        reviewBuilds();
     }
 
     WorkerHost remove(String name, long nowMillis) {
         usableUntilMillis = Long.MIN_VALUE;
         WorkerHost host = requireNonNull(hosts.remove(name));
+        reviewBuilds();
         noteLost(name, nowMillis);
         if (host.drained) {
             // No task is to wait for its return.
@@ -237,6 +239,14 @@ final class Fleet {
         missing.values().removeIf(node -> nowMillis >= node.untilMillis());
         missing.put(name, new Missing(host.peer(), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
+    }
+
+    private void reviewBuilds() {
+        Map<String, Long> memory = new TreeMap<>();
+        all().forEach(host -> memory.merge(host.build(), host.memoryBytes(), Long::sum));
+        memory.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .ifPresent(main -> all().forEach(host -> host.ofMainBuild = host.build().equals(main.getKey())));
     }
 
     Optional<WorkerHost> find(String name) {

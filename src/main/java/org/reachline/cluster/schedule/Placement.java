@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.model.task.Progress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,7 +15,7 @@ import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the nodes of a group whose number of cores is given. */
+/** Chooses the nodes of a group whose number of cores is given. They all run one build. */
 final class Placement {
     /** Like processors differ by less than this factor in what they measure. */
     private static final double LIKE_SPEEDS = 1.5;
@@ -48,6 +49,8 @@ final class Placement {
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
         candidates.sort(Comparator.comparing(host -> !threads.containsKey(host)));
+        String build = group.isEmpty() ? buildFor(run.staysOnOneNode() ? 1 : cores, candidates) : group.getFirst().host().build();
+        candidates.removeIf(host -> !host.build().equals(build));
         if (run.staysOnOneNode() && !candidates.isEmpty()) {
             candidates.retainAll(Set.of(
                     group.isEmpty() ? candidates.getFirst() : group.getFirst().host()));
@@ -59,6 +62,29 @@ final class Placement {
             missing -= taken;
         }
         return seatsOf(threads);
+    }
+
+    /** Tells whether a search that cannot grow among the nodes of its build would have twice its cores on another's. */
+    static boolean gainsFromOtherBuild(Attempt attempt, int cores, List<WorkerHost> usable) {
+        String own = attempt.coordinator().build();
+        List<WorkerHost> others =
+                usable.stream().filter(host -> !host.build().equals(own)).toList();
+        return attempt.progress.phase() == Progress.Phase.SEARCHING
+                && freeCoresByBuild(others).values().stream().anyMatch(free -> Math.min(cores, free) >= 2 * attempt.cores());
+    }
+
+    /** Returns the build of the best node, unless another has more of the cores that a new group is to get. */
+    private static String buildFor(int cores, List<WorkerHost> bestFirst) {
+        return freeCoresByBuild(bestFirst).entrySet().stream()
+                .max(Comparator.comparingInt(build -> Math.min(cores, build.getValue())))
+                .map(Map.Entry::getKey)
+                .orElse("");
+    }
+
+    private static Map<String, Integer> freeCoresByBuild(List<WorkerHost> hosts) {
+        Map<String, Integer> cores = new LinkedHashMap<>();
+        hosts.forEach(host -> cores.merge(host.build(), host.freeCores(), Integer::sum));
+        return cores;
     }
 
     /** Takes cores from a group until it has this many: first those of its busiest nodes, and last its coordinator's. */

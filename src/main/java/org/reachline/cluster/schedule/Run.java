@@ -198,8 +198,11 @@ final class Run {
         return attempt != null && !attempt.guest && !attempt.suspended();
     }
 
-    /** Leaves out the nodes whose disks were too small for it, unless no other is left. */
-    List<WorkerHost> roomyAmong(List<WorkerHost> hosts) {
+    /** Leaves out the nodes whose disks were too small for it, unless no other is left. If it needs many nodes, it also keeps to the main build. */
+    List<WorkerHost> roomyAmong(List<WorkerHost> offered) {
+        List<WorkerHost> hosts = spread() > 0 || hasLackedMemory()
+                ? offered.stream().filter(host -> host.ofMainBuild).toList()
+                : offered;
         List<WorkerHost> roomy = cramped.isEmpty()
                 ? hosts
                 : hosts.stream()

@@ -49,6 +49,10 @@ final class WorkerHost {
 
     boolean catalogMember;
 
+    /** Whether it runs the build that has the most memory in the cluster. All do, except during an upgrade. */
+    boolean ofMainBuild = true;
+
+
     /** Whether this is the first session of its process. */
     boolean startedAnew;
 
@@ -79,6 +83,11 @@ final class WorkerHost {
 
     Peer peer() {
         return hello.peer();
+    }
+
+    /** The nodes of a group must have one, since how they pack and place states follows from the code. */
+    String build() {
+        return hello.release();
     }
 
     int cores() {

@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.protocol.Protocols;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -98,7 +99,7 @@ final class MemberLinks {
 
     private void seek(Peer member, long session, Heartbeats pace) {
         seekAtMillis = environment.nowMillis() + pauseMillis(pace);
-        environment.send(member, new Packet.Seek(self.peer(), self.release(), catalogId, session));
+        environment.send(member, new Packet.Seek(self.peer(), Protocols.VERSION, catalogId, session));
     }
 
     /** Grows with each round of the members. */

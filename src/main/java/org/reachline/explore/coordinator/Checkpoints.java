@@ -33,7 +33,7 @@ import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Sample;
 import org.reachline.platform.store.Cbor;
-import org.reachline.platform.store.Release;
+
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -293,7 +293,7 @@ final class Checkpoints {
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
                 .thenApply(holders -> new Pointer(
-                        Release.version(),
+                        Pointer.format(),
                         id,
                         new StoredFile(name, holders),
                         manifest.busyNanos(),

@@ -11,22 +11,32 @@ import org.reachline.platform.store.Release;
 /**
  * An entry of the checkpoint log: where a manifest is.
  *
- * @param release the build that wrote it. No other may read its files: how markings are packed follows from the code, and a
- *     checkpoint that is misread could still have the right number of states.
+ * @param release the {@link #format} of the build that wrote it. Releases up to 0.6.0 stored the build itself.
  * @param manifest of the checkpoint. One that is mended gets a further one.
  * @param busyNanos the work that the checkpoint saves
  * @param stranded the checkpoints that are further than this one, or as far, but whose holders were silent
  */
 record Pointer(
         String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
+    /** Raise it when a checkpoint's files, or the shard that a state belongs to, change. */
+    private static final int VERSION = 1;
+
     /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
     record Stranded(Pointer pointer, StoredFile missing) {}
+
+    /**
+     * Names what a build must share to read the files. How states are packed follows from the code, and a checkpoint that is misread could still have
+     * the right number of states. So any change to that code counts too, whether or not somebody has raised the version.
+     */
+    static String format() {
+        return VERSION + "/" + Release.packing();
+    }
 
     Stranded strandedBy(StoredFile missing) {
         return new Stranded(new Pointer(release, id, manifest, busyNanos, states, List.of()), missing);
     }
 
-    /** Reads the entries of a log, and passes over those of another build. */
+    /** Reads the entries of a log, and passes over those of another format. */
     static List<Pointer> readAll(List<byte[]> entries) {
         List<Pointer> pointers = new ArrayList<>();
         for (byte[] entry : entries) {
@@ -36,7 +46,7 @@ record Pointer(
                 // A checkpoint can be recomputed, so an unreadable one is as good as none.
             }
         }
-        pointers.removeIf(pointer -> !Release.version().equals(pointer.release()));
+        pointers.removeIf(pointer -> !format().equals(pointer.release()));
         return pointers;
     }
 }

@@ -163,17 +163,29 @@ class SessionsTest {
     }
 
     @Test
-    void aNodeOfAnotherBuildIsRefusedAndToldWhy() {
+    void aNodeOfAnotherBuildJoins() {
         Simulation cluster = Simulation.settled(5);
         SimulatedNode node = cluster.nodes.getLast();
         node.release = "other";
+        node.restart();
+
+        cluster.time.pass(2_000);
+        assertThat(inSession(cluster)).contains(node.peer);
+    }
+
+    @Test
+    void aNodeWithOtherProtocolsIsRefusedAndToldWhy() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode node = cluster.nodes.getLast();
+        node.release = "other";
+        node.hasOtherProtocols = true;
         node.restart();
 
         cluster.time.pass(10_000);
         assertThat(inSession(cluster)).hasSize(4).doesNotContain(node.peer);
         assertThat(node.life().roles.misfit()).get().asString().contains("runs other, and the leader simulated");
 
-        node.release = "simulated";
+        node.hasOtherProtocols = false;
         node.restart();
         cluster.time.pass(2_000);
         assertThat(inSession(cluster)).contains(node.peer);

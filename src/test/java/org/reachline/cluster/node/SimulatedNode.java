@@ -52,6 +52,7 @@ final class SimulatedNode {
 
     /** What its next process is started with. */
     String release = "simulated";
+    boolean hasOtherProtocols;
 
     String catalogId = "";
     long retentionMillis;
@@ -137,6 +138,7 @@ final class SimulatedNode {
     /** One process. Its events run in order, and not while it is paused. */
     final class Life implements ClusterEnvironment {
         final Roles roles;
+        final String build = release;
 
         /** The threads that each attempt has here. */
         final Map<SimulatedAttempt, Integer> seated = new HashMap<>();

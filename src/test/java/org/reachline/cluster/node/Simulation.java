@@ -168,6 +168,8 @@ final class Simulation {
             packet = tampering == null ? orders : tamperedWith(orders);
         } else if (packet instanceof Packet.NameTaken(Peer holder)) {
             refusedInFavourOf.add(holder);
+        } else if (packet instanceof Packet.Seek seek && from.hasOtherProtocols) {
+            packet = new Packet.Seek(seek.worker(), "other", seek.catalogId(), seek.session());
         }
         packets++;
         if (isCut(from, to) || time.chance(unreliability)) {

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.store.Cbor;
-import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.Peer;
 
 class PointerTest {
@@ -20,10 +19,10 @@ class PointerTest {
 
     @Test
     void onlyTheBuildThatWroteACheckpointResumesIt() {
-        Pointer own = new Pointer(Release.version(), ID, MANIFEST, 9, 0, List.of());
+        Pointer own = new Pointer(Pointer.format(), ID, MANIFEST, 9, 0, List.of());
         List<byte[]> entries = List.of(
                 Cbor.write(new NumberedPointer(5, ID, MANIFEST.holders(), 9)),
-                Cbor.write(new Pointer(Release.version() + "0", ID, MANIFEST, 9, 0, List.of())),
+                Cbor.write(new Pointer(Pointer.format() + "0", ID, MANIFEST, 9, 0, List.of())),
                 Cbor.write(own));
         assertThat(Pointer.readAll(entries)).containsExactly(own);
     }

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.protocol.CatalogRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -144,16 +145,26 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                 .isPresent();
     }
 
-    /** Tells whether a leader has made this worker a member, and has not taken that back. It may wait for the disk. */
-    public boolean isAppointed() {
+    /** Tells whether this is a member of a catalog to which a leader has added workers. It may wait for the disk. */
+    public boolean hasAppointedMembers() {
         try {
             Replica replica = runner.replica().orElse(null);
             return replica != null
-                    && Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
-                            .hasAppointed(transport.self());
+                    && !Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
+                            .appointed()
+                            .isEmpty();
         } catch (IOException e) {
             return false;
         }
+    }
+
+    /** Tells whether this member may still be needed to remove an appointed one that leaves. It asks the leader, and blocks. */
+    public boolean isNeededForHandOver() {
+        Optional<Peer> leader = leader();
+        return runner.replica().isPresent()
+                && !new CatalogRequest.IsHandingOver()
+                        .sendToAll(transport, leader.stream().toList(), Census.TIMEOUT)
+                        .containsValue(false);
     }
 
     /** Tells whether a power cut would take nothing from this member's log. */

@@ -83,7 +83,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Start _,
                     CatalogRequest.Probe _,
                     CatalogRequest.Canvass _,
-                    CatalogRequest.IsAppending _,
+                    CatalogRequest.IsAppending _, CatalogRequest.IsHandingOver _,
                     CatalogRequest.ConfirmLeader _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
@@ -129,7 +129,8 @@ case CatalogRequest.Ask _,
                     requireLead().healer().forget(name);
                     yield true;
                 }
-                case CatalogRequest.Enrol(long permit, Reach reach) -> {
+                case CatalogRequest.IsHandingOver _ -> requireLead().healer().isHandingOver();
+ case CatalogRequest.Enrol(long permit, Reach reach) -> {
                     witnessNote.enrol(permit, reach);
                     yield true;
                 }

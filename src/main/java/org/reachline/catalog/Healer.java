@@ -64,6 +64,9 @@ final class Healer {
     private final Cache<String, Boolean> passedOver =
             CacheBuilder.newBuilder().expireAfterWrite(PASSED_OVER_FOR).build();
 
+    /** A new leader may have followed one that has removed itself, and has the list of members still to issue. */
+    private volatile boolean isHandingOver = true;
+
     Healer(Transport transport, Replica replica, Catalog.Lead lead, String catalogId, MemberTuning tuning) {
         this.transport = transport;
         this.replica = replica;
@@ -95,6 +98,11 @@ final class Healer {
         }
     }
 
+    /** Tells whether the members are being changed since an appointed one leaves. That needs a majority of them to stay for a moment. */
+    boolean isHandingOver() {
+        return isHandingOver;
+    }
+
     Appointments appointments() {
         return Appointments.of(lead.get(Appointments.KEY), catalogId, replica.members());
     }
@@ -118,7 +126,8 @@ final class Healer {
             return;
         }
         MemberPlan plan = planFor(members, latest);
-        Optional<Peer> change = plan.next(this::isProven);
+        isHandingOver = plan.awaitsHandOver() || (isHandingOver && !isListStored(members));
+ Optional<Peer> change = plan.next(this::isProven);
         if (change.isPresent() && isListStored(members)) {
             make(change.get(), members, plan.appointments());
         } else if (change.isEmpty()) {

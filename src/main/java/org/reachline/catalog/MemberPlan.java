@@ -68,12 +68,17 @@ record MemberPlan(
                 .toList();
     }
 
-    /** If named members leave too, the whole cluster may be stopping, and is to start again as it was. */
+    /** Tells whether an appointed member is leaving, and the members can yet be changed for that. */
+    boolean awaitsHandOver() {
+        return members.members().stream().anyMatch(this::isLeaving) && next(_ -> true).isPresent();
+    }
+
     private boolean isOut(Peer member) {
-        return gone.contains(member.name())
-                || (leaving.contains(member.name())
-                        && appointments.hasAppointed(member)
-                        && members.members().stream()
-                                .noneMatch(other -> leaving.contains(other.name()) && !appointments.hasAppointed(other)));
+        return gone.contains(member.name()) || isLeaving(member);
+    }
+
+    /** A named member that stops is expected back. */
+    private boolean isLeaving(Peer member) {
+        return leaving.contains(member.name()) && appointments.hasAppointed(member);
     }
 }

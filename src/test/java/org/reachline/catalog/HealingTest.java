@@ -50,15 +50,18 @@ class HealingTest {
     }
 
     @Test
-    void workersThatLeaveGiveTheirPlacesUpWhileTheyStillRun() throws IOException {
+    void appointedMembersGiveTheirPlacesUpWhenAllNodesStopSoTheNamedOnesStartAlone() throws IOException {
         try (TestGroup group = withWorkers(3, "v", "w")) {
             group.awaitMembers("a", "b", "c", "v", "w");
-            awaitTrue(group.member("v")::isAppointed);
+            awaitTrue(group.member("a")::hasAppointedMembers);
 
-            group.leaving.addAll(List.of("v", "w"));
+            group.leaving.addAll(group.runningNames());
             group.awaitMembers("a", "b", "c");
+            awaitTrue(() -> !group.member("a").isNeededForHandOver());
+            group.stop(group.runningNames());
 
-            awaitTrue(() -> !group.member("v").isAppointed());
+            group.start(group.names);
+            group.put("job", "acknowledged");
         }
     }
 

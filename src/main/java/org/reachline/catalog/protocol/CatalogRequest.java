@@ -79,6 +79,9 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** Tells the leader that the operator has decided whether a node is a member, so that no leader undoes that. */
     record Decided(String name) implements CatalogRequest<Boolean> {}
 
+    /** Asks the leader whether it is changing the members since an appointed one leaves. */
+    record IsHandingOver() implements CatalogRequest<Boolean> {}
+
     /** Makes a node a witness of a new {@link RestartPermit}. */
     record Enrol(long permit, Reach reach) implements CatalogRequest<Boolean> {}
 

@@ -57,6 +57,7 @@ public final class Node implements AutoCloseable {
     public static final Duration HANDOVER = Duration.ofSeconds(25);
 
     private static final Duration HANDOVER_POLL = Duration.ofMillis(100);
+    private static final Duration TIME_TO_HEAR_FAREWELLS = Duration.ofSeconds(2);
 
     private final Closer parts;
     private final CatalogMember catalog;
@@ -173,15 +174,21 @@ public final class Node implements AutoCloseable {
      */
     public void handOver() {
         Stopwatch watch = Stopwatch.createStarted();
-        engine.beginToLeave();
+        boolean hadAppointedMembers = catalog.hasAppointedMembers();
+ engine.beginToLeave();
         do {
             // A new leader must hear it too.
             sayFarewell(false);
             Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
         } while (!closed
-                && (!worker.idle() || engine.holdsWantedFiles() || catalog.isAppointed())
-                && worker.hearsLeader()
+                && (((!worker.idle() || engine.holdsWantedFiles()) && worker.hearsLeader())
+                        || (hadAppointedMembers && catalogNeedsMe(watch.elapsed())))
                 && watch.elapsed().compareTo(HANDOVER) < 0);
+    }
+
+    /** If a whole cluster is stopped, its appointed members are removed first, so that the named ones can start again without them. */
+    private boolean catalogNeedsMe(Duration waited) {
+        return waited.compareTo(TIME_TO_HEAR_FAREWELLS) < 0 || catalog.isNeededForHandOver();
     }
 
     /** Tells the leader that this process ends by a failure, unless its disk or network is the cause and not its work. */

@@ -25,6 +25,15 @@ Three members on real processes, with every `fsync` delayed. One client submitte
 | 2.5 s | 0, 1 | 9, 0 |
 | 4 s | 0, 1 | 6, 0 |
 
-## What stays open
+## Elections
 
-An election still has a fixed time, so a leader that is lost during slow syncs gets no successor until they end. `SlowSyncTest` marks that. A vote would need the same question, and a candidate that waits for its answer.
+An election had a fixed time too, so a leader that was lost during slow syncs got no successor until they ended.
+
+| Option | Verdict |
+|---|---|
+| Vote in memory, which the guard makes safe | Not built. The candidate still holds Ratis's lock for its own sync, and its rivals' trial votes queue behind that. |
+| Ask for the votes early, outside Ratis | Not built. The voters would have to be kept from standing meanwhile, which is a second protocol. |
+| **Timeouts that follow the measured sync** | Built, as `ElectionPace`. A member without a leader times a sync, and gives an election three of them, up to 10 s. |
+
+Ratis 3.3.0 fixes its timeouts at the start, except those of a first election. So the class sets that private flag by reflection, and fails at once under a Ratis that lacks it.
+A founder waits longer while a member elects slowly. With syncs of over about 5 s an election can still fail.

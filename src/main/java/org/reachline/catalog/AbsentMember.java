@@ -31,6 +31,8 @@ final class AbsentMember {
     /** The processes of the other members, since the one has been silent. */
     private List<Long> processes = List.of();
 
+    private boolean isOnlyOne;
+
     AbsentMember(Transport transport, MemberTuning tuning) {
         this.transport = transport;
         this.tuning = tuning;
@@ -51,7 +53,7 @@ final class AbsentMember {
                 .flatMap(member -> census.of(member).stream())
                 .map(MemberStanding::process)
                 .toList();
-        boolean isOnlyOne = members.size() >= 3
+        isOnlyOne = members.size() >= 3
                 && answering.size() == members.size() - 1
                 && silent.stream().allMatch(roster.group()::contains)
                 && census.electable().findAny().isEmpty();
@@ -63,6 +65,11 @@ final class AbsentMember {
                 ? Resumption.LONGEST_BREAK
                 : tuning.electionTimeout().multipliedBy(TIMEOUTS_AWAITED);
         return unchanged.elapsed().compareTo(wait) >= 0;
+    }
+
+    /** Tells whether the last look found just one member silent, and no election under way. */
+    boolean isAwaited() {
+        return isOnlyOne;
     }
 
     /**

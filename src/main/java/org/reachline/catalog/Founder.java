@@ -118,7 +118,7 @@ final class Founder {
     private void reviewAbsence(Census census, MemberStanding own, Roster roster, int rank, List<Peer> silent) {
         if (!absent.isOverdue(census, roster, silent) || own.listing().trustIn(roster) != Listing.Trust.PROVEN) {
             timer.hold();
-            objection = "";
+ objection = absent.isAwaited() ? ". Within a minute it tries to go on without that one" : "";
         } else if (timer.isDue(census, roster.group(), rank)) {
             List<Peer> present = presentMembers(roster, census);
             Map<Peer, CatalogRequest.Read.Reply> replies =

@@ -1,0 +1,72 @@
+# Starting again without one member, and healing the members
+
+## The problem
+
+Under the same script, etcd took writes within a second after a power cut from which four of five members returned, and after a restart of one of three while another was dead.
+Reachline 0.6.0 took none in 75 s. Its remedy, `catalog recover`, ends every token. A dead member stayed dead until somebody replaced it.
+
+etcd trusts its disks. The catalog promises more: an older image of a whole disk, which no node can tell from its latest, does no harm on a minority of the members.
+Call that minority *f*. A write lies on a majority. If one of its holders is away and *f* are images, three or five members have no holder left, and the others cannot tell that the write existed.
+
+## What cannot be done
+
+Suppose that A, B and E may write while C, D and every worker are off. Then A and B go back to images from the moment at which the others went off, and all but E start.
+Every disk is now exactly as after a plain power cut at that moment. So with five members and *f* = 2, one of three things must go:
+
+1. that three members alone may write at any moment,
+2. that four of five start by themselves, or
+3. that two images do no harm.
+
+Writing to every live member does not help, since C and D are not live. Neither do clocks: the cut may have been long.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Trust the marks of the disks, and go on with any four of five | Not built. It gives up 3, and the model finds its denials. |
+| Workers note the latest position when they happen to hear it | Not built. It only makes those denials rarer. |
+| A sixth, or fourth, full member | Safe, since all but one of 2*f* + 2 meet every majority *f* + 1 times. Not built: three members that grow to six stall when all workers are released, and a new member needs seconds and a whole copy. |
+| Remove a silent member after a few seconds | Not built. It mends three members only, and every restart would cost a copy of the catalog. |
+| **A permit: each write is on *f* + 2 nodes, of which one may be a witness** | Built. It gives up 1 only while the last witness and *f* members are away together. |
+
+## The rule
+
+A `RestartPermit` is a value in the catalog's table. It names the members, up to two witnesses, and the number of copies, *f* + 2.
+
+- While the table holds it, the leader acknowledges a write once that many have synced it. A witness stores only the log's position, and is asked only if the members are too few after 20 ms.
+- The leader writes it, and grants it in a second write. It ends it in two writes as well, as soon as a witness is silent or before a member is removed. A majority is then enough again.
+- A founding may lack one member if the best copy shows a granted permit for these members, all others have their own disks, and every witness answers with a position that this copy reaches.
+
+*f* goes by the members that the operator has named. Three that have grown to five keep *f* = 1, as they had it, so a majority is enough and they need no witness. With *f* = 2 the release of all workers would stall them.
+
+**The argument.** The best copy shows the grant, so the first of the two writes was committed, and every later leader has it. Take an acknowledged write after that one.
+Either the permit still held, or its withdrawal was acknowledged earlier while it held. So that write or the withdrawal is on *f* + 2 nodes. One is away and *f* are images, so one that answers has it.
+If that is a member, the best copy has it too, by Raft's order of logs; and it does not have the withdrawal. If it is a witness, its position is beyond the best copy unless that has it.
+
+The old group cannot go on, since all but one of its members are closed, and it would need three copies. Of three members, the silent one and one that resumes from its note would be a majority,
+so there the founder first waits the 30 s for which a note counts. The new group gets a later list of members, which outranks any that only the absent member holds.
+
+**The model** is `RestartPermitModelTest`. It was written after the argument and beside the code, and changed neither. It has elections and lost entries, and no messages. After each acknowledgement in 400 seeded histories,
+it tries every absent member with every *f* disks at every earlier state. It finds no denial for seven layouts. It finds some if a majority is enough, if the witnesses are not heard, or if the permit is granted or ended in one step.
+
+## Where it still stalls, or could be wrong
+
+- Without a worker on a further machine there is no witness. Three or five named members then need all of them, as before. `UnavoidableLossTest` marks that.
+- So does a power cut within the second or two of a change of members, or one from which a witness stays away too. A catalog that has grown cannot start without both of its appointed members.
+- The model has one group. Two foundings can draw one serial if *f* images hide the first, and that group's copy then outranks the second only if the clock has also gone back. This was reasoned, and not closed.
+- A recovery on one member does not reach the others while they are down. If they all return and it stays away, they now start beside it, as a majority that was cut off always could.
+
+## Healing
+
+`MemberPlan` says which node to add or remove next, and `Healer` does that with the operator's own steps. A member that is silent for 30 s is replaced by a worker on another machine.
+
+| Choice | Why |
+|---|---|
+| A named member gets its place back | Connection files, firewalls and backups stay right, and the catalog does not drift onto machines that are taken away without notice. |
+| One member never grows, and three grow to five, not four | The named members then stay a majority, so all workers may go at once. |
+| An appointed member is removed when it gets `TERM`, even if all nodes do | The first design left the members alone while the whole cluster stopped. The named ones could then not start without the workers, as they can in 0.6.0. |
+| Commands keep what they learn in the user's cache | A token's holder has no links, and the connection file may be read-only. Nothing is learned through a proxy, since a node's own address may be anybody's there. |
+
+## Measured
+
+MEASURED

@@ -1,0 +1,28 @@
+# Two builds in one cluster
+
+## The problem
+
+The leader refused a node of any other build, even for one changed line of the log. In an upgrade in mid-night the working nodes fell from six to one, and no build could be tried on a few nodes.
+
+## What two builds must share
+
+| What | Rule | Why |
+|---|---|---|
+| Links | Their version, as before | |
+| Messages, tasks and answers | `Protocols.VERSION` | It includes `JudgingRules`, since the leader stores its own rules with a result that any node has computed. A release that mends a wrong pass thus needs a full stop. |
+| The nodes of one search | The build | How states are packed and placed follows from the code. |
+| A checkpoint | A version, and the digest of the classes under `states` | A version alone relies on somebody's memory, and a checkpoint that is misread can still have the right count. A change under `states` now costs the checkpoints, and any other does not. |
+
+## Placing groups
+
+| Option | Verdict |
+|---|---|
+| Only the larger build gets searches | Not built. Half of the cores would idle in the middle of an upgrade, and a trial node would try little. |
+| **A group keeps the build of its first node** | Built. A search that would have twice its cores on the other build is suspended, and resumes there. Without that, one that began on the only new node stayed on one core. |
+
+A run with `--spread`, or one that has lacked memory, keeps to the build with the most memory. Otherwise it would wait for a group that cannot be had. It may go to disk sooner during an upgrade.
+Every simulated test now asserts that no group has two builds.
+
+## Measured
+
+MEASURED

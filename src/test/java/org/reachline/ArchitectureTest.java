@@ -87,7 +87,9 @@ class ArchitectureTest {
                     .formatted(String.join("|", LAYERS.subList(layer, LAYERS.size()))));
             try (Stream<Path> files = Files.walk(Path.of("src/main/java/org/reachline", LAYERS.get(layer - 1)))) {
                 for (Path file : files.filter(Files::isRegularFile).toList()) {
-                    assertThat(later.matcher(Files.readString(file)).find()).as("%s imports a later layer", file).isFalse();
+                    assertThat(later.matcher(Files.readString(file)).find())
+                            .as("%s imports a later layer", file)
+                            .isFalse();
                 }
             }
         }

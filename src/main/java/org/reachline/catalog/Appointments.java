@@ -15,7 +15,7 @@ import org.reachline.platform.transport.Peer;
  * How the members differ from those that the operator has <em>named</em>, by the leaders' own changes. It is a value in the catalog's table, and
  * is written before each such change.
  *
- * @param catalogId it is void in any other catalog, since a recovery names all its members
+ * @param catalogId a recovery gives up the displaced members, and names the appointed ones unless three named ones are left
  * @param appointed the names of the workers that a leader has made members
  * @param displaced the named members that a leader has replaced. Each gets its place back when it returns.
  */
@@ -26,7 +26,7 @@ record Appointments(String catalogId, Set<String> appointed, List<Peer> displace
     /** Reads the value of {@link #KEY}, and leaves out the changes that were noted and have not been made. */
     static Appointments of(Optional<byte[]> value, String catalogId, Group members) {
         return value.map(bytes -> Cbor.read(bytes, Appointments.class))
-                .filter(noted -> noted.catalogId.equals(catalogId))
+                .flatMap(noted -> noted.catalogId.equals(catalogId) ? Optional.of(noted) : noted.afterRecovery(members))
                 .map(noted -> new Appointments(
                         catalogId,
                         Set.copyOf(Sets.intersection(noted.appointed, Set.copyOf(members.names()))),
@@ -34,6 +34,11 @@ record Appointments(String catalogId, Set<String> appointed, List<Peer> displace
                                 .filter(node -> members.member(node.name()).isEmpty())
                                 .toList()))
                 .orElse(new Appointments(catalogId, Set.of(), List.of()));
+    }
+
+    private Optional<Appointments> afterRecovery(Group members) {
+        boolean keepsEnough = Sets.difference(Set.copyOf(members.names()), appointed).size() >= MemberPlan.LEAST_NAMED_TO_GROW;
+        return keepsEnough ? Optional.of(new Appointments(catalogId, appointed, List.of())) : Optional.empty();
     }
 
     /** Returns how many members the operator has named. */

@@ -1,7 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.raft.MemberTuning;
-import org.reachline.platform.transport.Transport;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
@@ -19,8 +17,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadStarter;
+import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -160,7 +160,7 @@ final class BatchingLead implements Catalog.Lead {
                             term,
                             Bytes.concat(batch.stream().map(Write::changes).toArray(byte[][]::new)));
                     quorum.await(term);
-batch.forEach(write -> write.done().complete(null));
+                    batch.forEach(write -> write.done().complete(null));
                     batch.clear();
                 }
             }

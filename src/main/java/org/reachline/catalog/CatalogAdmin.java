@@ -1,7 +1,7 @@
 package org.reachline.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
@@ -92,7 +92,9 @@ public final class CatalogAdmin {
                 .flatMap(roster -> roster.seen().stream())
                 .anyMatch(node -> node.name().equals(formerName));
         checkArgument(
-                before.member(formerName).isPresent() || appointmentsIn(census).hasDisplaced(formerName) || (wasMember && before.member(successor.name()).isPresent()),
+                before.member(formerName).isPresent()
+                        || appointmentsIn(census).hasDisplaced(formerName)
+                        || (wasMember && before.member(successor.name()).isPresent()),
                 "%s is not one of the catalog's members %s",
                 formerName,
                 before.names());

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.CatalogRequest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -14,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
-import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.leftover.LeftoverCopies;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Lineage;
@@ -26,7 +25,6 @@ import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
-
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
@@ -59,8 +57,8 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             Optional<MemoryFolder> memory)
             throws IOException {
         this.transport = transport;
- this.tuning = tuning;
- folder.makePrivate();
+        this.tuning = tuning;
+        folder.makePrivate();
         startedWithCopy = !folder.current().isEmpty();
         requireUnmixed(folder);
         seat = new Seat(listing);
@@ -187,7 +185,8 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         }
         if (lead == null || !lead.belongsTo(replica, term.getAsLong())) {
             reportIfAlone(replica);
-            lead = BatchingLead.start(transport, replica, term.getAsLong(), seat.lineage().id(), tuning);
+            lead = BatchingLead.start(
+                    transport, replica, term.getAsLong(), seat.lineage().id(), tuning);
         }
         return lead.isOpen() ? Optional.of(lead) : Optional.empty();
     }

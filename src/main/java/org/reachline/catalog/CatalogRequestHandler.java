@@ -1,21 +1,21 @@
 package org.reachline.catalog;
 
-import org.reachline.platform.concurrent.ThreadStarter;
-import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.disk.WitnessNote;
-import org.reachline.catalog.protocol.Reach;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
+import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.DiskProbe;
+import org.reachline.catalog.disk.WitnessNote;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.concurrent.ThreadStarter;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -51,7 +51,7 @@ final class CatalogRequestHandler implements AutoCloseable {
             LocalCopyManager copies,
             CopyReader reader,
             CatalogFolder folder,
- Supplier<Optional<BatchingLead>> lead) {
+            Supplier<Optional<BatchingLead>> lead) {
         this.transport = transport;
         this.seat = seat;
         this.supervisor = supervisor;
@@ -59,7 +59,7 @@ final class CatalogRequestHandler implements AutoCloseable {
         this.copies = copies;
         this.reader = reader;
         probe = new DiskProbe(folder.folder());
- witnessNote = new WitnessNote(folder);
+        witnessNote = new WitnessNote(folder);
         this.lead = lead;
     }
 
@@ -83,15 +83,18 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Start _,
                     CatalogRequest.Probe _,
                     CatalogRequest.Canvass _,
-                    CatalogRequest.IsAppending _, CatalogRequest.IsHandingOver _,
+                    CatalogRequest.IsAppending _,
+                    CatalogRequest.IsHandingOver _,
                     CatalogRequest.ConfirmLeader _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
             // These wait for writes of their own.
- case CatalogRequest.Regroup _, CatalogRequest.Decided _ -> ThreadStarter::startVirtual;
-case CatalogRequest.Ask _,
+            case CatalogRequest.Regroup _, CatalogRequest.Decided _ -> ThreadStarter::startVirtual;
+            case CatalogRequest.Ask _,
                     CatalogRequest.Raft _,
-                    CatalogRequest.Enrol _, CatalogRequest.Attest _, CatalogRequest.Succession _,
+                    CatalogRequest.Enrol _,
+                    CatalogRequest.Attest _,
+                    CatalogRequest.Succession _,
                     CatalogRequest.Get _,
                     CatalogRequest.Testify _,
                     CatalogRequest.StartEmpty _ -> writes;
@@ -130,13 +133,12 @@ case CatalogRequest.Ask _,
                     yield true;
                 }
                 case CatalogRequest.IsHandingOver _ -> requireLead().healer().isHandingOver();
- case CatalogRequest.Enrol(long permit, Reach reach) -> {
+                case CatalogRequest.Enrol(long permit, Reach reach) -> {
                     witnessNote.enrol(permit, reach);
                     yield true;
                 }
                 case CatalogRequest.Attest(long permit, Reach reach) -> witnessNote.attest(permit, reach);
-                case CatalogRequest.Succession(String former, String successor) ->
-                    noteSuccession(former, successor);
+                case CatalogRequest.Succession(String former, String successor) -> noteSuccession(former, successor);
                 case CatalogRequest.Get(String key) -> requireLead().get(key).orElse(new byte[0]);
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
                 case CatalogRequest.ConfirmLeader _ -> confirmLeader();

@@ -1,12 +1,11 @@
 package org.reachline.catalog;
 
-import com.google.common.collect.Maps;
-import org.reachline.catalog.protocol.Position;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
@@ -118,7 +118,7 @@ final class Founder {
     private void reviewAbsence(Census census, MemberStanding own, Roster roster, int rank, List<Peer> silent) {
         if (!absent.isOverdue(census, roster, silent) || own.listing().trustIn(roster) != Listing.Trust.PROVEN) {
             timer.hold();
- objection = absent.isAwaited() ? ". Within a minute it tries to go on without that one" : "";
+            objection = absent.isAwaited() ? ". Within a minute it tries to go on without that one" : "";
         } else if (timer.isDue(census, roster.group(), rank)) {
             List<Peer> present = presentMembers(roster, census);
             Map<Peer, CatalogRequest.Read.Reply> replies =
@@ -128,10 +128,11 @@ final class Founder {
                 return;
             }
         }
-        report("This catalog member waits for a leader or for all members. No answer from: "
-                + silent.stream().map(Peer::name).distinct().toList()
-                + objection
-                + ". If they run another release, stop all nodes and start them with one. If they are gone for good, run 'catalog recover'");
+        report(
+                "This catalog member waits for a leader or for all members. No answer from: "
+                        + silent.stream().map(Peer::name).distinct().toList()
+                        + objection
+                        + ". If they run another release, stop all nodes and start them with one. If they are gone for good, run 'catalog recover'");
     }
 
     /** Keeps an objection to going on without a member for the next report, and tells whether there is one. */
@@ -235,7 +236,8 @@ final class Founder {
                     "The catalog was recovered, restored or copied, and may lack its last writes. All tokens have ended");
         }
         GroupId id = new GroupId(serial, group);
-        // The absent member may hold a later list, of a change that nothing was acknowledged under. This one outranks it.
+        // The absent member may hold a later list, of a change that nothing was acknowledged under. This one outranks
+        // it.
         Roster list = lacksMember ? roster.changedTo(roster.group(), id, Position.NONE) : roster;
         var _ = new CatalogRequest.Start(id, list.knownBy(Set.of(certificate)), term, holder, best.get(), gap)
                 .sendToAll(transport, members, Census.TIMEOUT);
@@ -246,7 +248,9 @@ final class Founder {
         boolean isBest = replies.values().stream()
                 .flatMap(reply -> reply.copies().stream())
                 .allMatch(held -> CopySummary.PREFERENCE.compare(held.copy(), source.copy()) <= 0);
-        return isBest && !HistoryGaps.followsFrom(source.copy(), roster, replies) && !heeds(absent.objection(roster, replies));
+        return isBest
+                && !HistoryGaps.followsFrom(source.copy(), roster, replies)
+                && !heeds(absent.objection(roster, replies));
     }
 
     /**

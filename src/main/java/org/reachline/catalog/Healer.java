@@ -127,12 +127,13 @@ final class Healer {
         }
         MemberPlan plan = planFor(members, latest);
         isHandingOver = plan.awaitsHandOver() || (isHandingOver && !isListStored(members));
- Optional<Peer> change = plan.next(this::isProven);
+        Optional<Peer> change = plan.next(this::isProven);
         if (change.isPresent() && isListStored(members)) {
             make(change.get(), members, plan.appointments());
         } else if (change.isEmpty()) {
             int size = Math.min(members.members().size(), plan.appointments().named(members));
-            permits.review(members, RestartPermit.copiesFor(size), plan.spares(), replica.reach()).forEach(worker -> passedOver.put(worker.name(), true));
+            permits.review(members, RestartPermit.copiesFor(size), plan.spares(), replica.reach())
+                    .forEach(worker -> passedOver.put(worker.name(), true));
         }
     }
 
@@ -185,7 +186,10 @@ final class Healer {
                 LOG.info("{} {}: the catalog's members are now {}", adds ? "Added" : "Removed", name, wanted.names());
             } else if (adds) {
                 passedOver.put(name, true);
-                LOG.warn("Could not make {} a member: {}", name, Throwables.getRootCause(failure).getMessage());
+                LOG.warn(
+                        "Could not make {} a member: {}",
+                        name,
+                        Throwables.getRootCause(failure).getMessage());
             }
         });
     }

@@ -1,8 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.Longs;
 import java.time.Instant;
 import java.util.Comparator;
@@ -11,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
@@ -54,7 +52,8 @@ public final class HistoryGaps {
      * or a recovery that the list has missed.
      */
     static boolean followsFrom(CopySummary source, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
-        Predicate<Peer> vouches = member -> Stream.ofNullable(replies.get(Group.addressOf(member))).flatMap(reply -> reply.copies().stream())
+        Predicate<Peer> vouches = member -> Stream.ofNullable(replies.get(Group.addressOf(member)))
+                .flatMap(reply -> reply.copies().stream())
                 .anyMatch(held -> held.vouched() && held.copy().group().equals(source.group()));
         // A recovery by a release up to 0.6.0 shows only in the serial.
         boolean recovered = roster.recoveredUpTo() > 0 && source.group().serial() <= roster.recoveredUpTo();

@@ -30,7 +30,7 @@ record MemberPlan(
         Set<String> leaving,
         List<Peer> workers) {
     private static final int FULL_SIZE = 5;
-    private static final int LEAST_NAMED_TO_GROW = 3;
+    static final int LEAST_NAMED_TO_GROW = 3;
 
     /** Returns the node to add, or the member to remove. A worker is added only if it {@code isProven}, and is awaited until then. */
     Optional<Peer> next(Predicate<Peer> isProven) {
@@ -54,7 +54,8 @@ record MemberPlan(
         Optional<Peer> returned = workers.stream()
                 .filter(worker -> appointments.hasDisplaced(worker.name()))
                 .findFirst();
-        boolean lacksOne = staying.size() < wanted && (isCalm || staying.size() < members.members().size());
+        boolean lacksOne = staying.size() < wanted
+                && (isCalm || staying.size() < members.members().size());
         return returned.filter(isProven)
                 .or(() -> spares.stream().filter(_ -> lacksOne).filter(isProven).findFirst());
     }
@@ -70,7 +71,8 @@ record MemberPlan(
 
     /** Tells whether an appointed member is leaving, and the members can yet be changed for that. */
     boolean awaitsHandOver() {
-        return members.members().stream().anyMatch(this::isLeaving) && next(_ -> true).isPresent();
+        return members.members().stream().anyMatch(this::isLeaving)
+                && next(_ -> true).isPresent();
     }
 
     private boolean isOut(Peer member) {

@@ -47,19 +47,26 @@ final class PermitKeeper {
      * @return the candidates that were asked, and could not be enrolled
      */
     List<Peer> review(Group members, int copies, List<Peer> candidates, Reach reach) {
+        if (members.members().size() < LEAST_MEMBERS) {
+            withdraw();
+            return List.of();
+        }
         boolean needsWitness = copies > members.members().size() / 2 + 1;
-        List<Peer> wanted = candidates.stream().limit(needsWitness ? WITNESSES : 0).toList();
+        List<Peer> wanted =
+                candidates.stream().limit(needsWitness ? WITNESSES : 0).toList();
         if (present()
                 .filter(permit -> permit.allowsFoundingOf(members) && permit.copies() == copies)
                 .filter(permit -> needsWitness || permit.witnesses().isEmpty())
                 .filter(permit -> permit.witnesses().size() >= wanted.size() && allAnswer(permit))
-                .isPresent()) { return List.of(); }
+                .isPresent()) {
+            return List.of();
+        }
         withdraw();
         long number = RANDOM.nextLong();
         List<Peer> witnesses = List.copyOf(new CatalogRequest.Enrol(number, reach)
                 .sendToAll(transport, wanted, Census.TIMEOUT)
                 .keySet());
-        if (members.members().size() >= LEAST_MEMBERS &&  needsWitness == !witnesses.isEmpty()) {
+        if ( needsWitness == !witnesses.isEmpty()) {
             RestartPermit permit = new RestartPermit(catalogId, number, members, witnesses, copies, false);
             write(permit);
             write(permit.withGrant(true));
@@ -69,8 +76,15 @@ final class PermitKeeper {
                     witnesses.isEmpty()
                             ? ""
                             : ", with the witnesses "
-                                    + witnesses.stream().map(Peer::name).sorted().toList()); }
-        return wanted.stream().filter(candidate -> !witnesses.contains(candidate)).toList(); }
+                                    + witnesses.stream()
+                                            .map(Peer::name)
+                                            .sorted()
+                                            .toList());
+        }
+        return wanted.stream()
+                .filter(candidate -> !witnesses.contains(candidate))
+                .toList();
+    }
 
     /** Afterwards a majority is enough for a write, and a founding needs all members. */
     void withdraw() {

@@ -79,7 +79,8 @@ final class ReplicaRunner {
     void start(Seat.Order order) throws IOException {
         CatalogRequest.Start start = order.start();
         founding = start;
-        PagedTable loan = RemotePagedTable.ofCopy(transport, start.holder(), start.source().digest());
+        PagedTable loan = RemotePagedTable.ofCopy(
+                transport, start.holder(), start.source().digest());
         order.guard().admit(new Floor(start.term(), start.position()));
         start(
                 new Admission(

@@ -143,7 +143,9 @@ final class ReplicaSupervisor implements AutoCloseable {
                 copies.holdsCopy(),
                 copies.listOfCurrent().orElse(null),
                 seat.pledge(),
-                runner.replica().map(Replica::electsSlowly).orElseGet(() -> seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
+                runner.replica()
+                        .map(Replica::electsSlowly)
+                        .orElseGet(() -> seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
                 founder.awaitsRecovery() || isCatalogOfFileLost,
                 runner.replica().map(Replica::glance).orElse(null),
                 runner.soleRun().orElse(null));

@@ -65,7 +65,9 @@ final class TokenCommand {
                             Files.getPosixFilePermissions(file), PosixFilePermissions.fromString("------rw-"))) {
                 Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
             }
-            cluster.withCatalog(connection.members().all()).forClient(issued.token()).write(file);
+            cluster.withCatalog(connection.members().all())
+                    .forClient(issued.token())
+                    .write(file);
             spec.commandLine()
                     .getOut()
                     .println("Wrote " + file + ". Give it to " + name + " alone. It expires at " + issued.expires()
@@ -79,7 +81,7 @@ final class TokenCommand {
             @Parameters(paramLabel = "NAME", description = "The name that the tokens were made for.") String name)
             throws IOException {
         var _ = operatorsFile(connection);
- try (ClusterClient client = connection.open()) {
+        try (ClusterClient client = connection.open()) {
             checkArgument(
                     client.revokeTokens(name), "the cluster knows no token of %s; is the name spelled right?", name);
         }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.testing.MemoryNetwork;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.MemoryNetwork;
 
 /** The leader changes the members by itself. Each node has a machine of its own. */
 class HealingTest {
@@ -102,6 +102,8 @@ class HealingTest {
     private static Appointments appointments(TestGroup group) {
         String leader = group.leader();
         return Appointments.of(
-                await(group.member(leader)::lead).get(Appointments.KEY), "", group.awaitRun(leader).members());
+                await(group.member(leader)::lead).get(Appointments.KEY),
+                "",
+                group.awaitRun(leader).members());
     }
 }

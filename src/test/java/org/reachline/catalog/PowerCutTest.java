@@ -38,7 +38,8 @@ class PowerCutTest {
             cutPower(group);
             group.start(group.names);
             assertThat(group.get("later")).isEqualTo("acknowledged");
-            assertThat(HistoryGaps.of(await(group.member(group.leader())::lead))).isEmpty();
+            assertThat(HistoryGaps.of(await(group.member(group.leader())::lead)))
+                    .isEmpty();
         }
     }
 
@@ -104,7 +105,8 @@ class PowerCutTest {
     void aMajorityIsEnoughAgainOnceTheWitnessHasGone() throws IOException {
         try (TestGroup group = witnessedGroup(3)) {
             group.stop("w");
-            awaitTrue(() -> group.leads().values().stream().anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
+            awaitTrue(() -> group.leads().values().stream()
+                    .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
 
             group.stop("a");
 

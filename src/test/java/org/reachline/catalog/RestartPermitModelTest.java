@@ -115,7 +115,10 @@ class RestartPermitModelTest {
 
         private void elect(int candidate) {
             Log own = log(candidate);
-            if (IntStream.range(0, members).filter(voter -> Log.ORDER.compare(log(voter), own) <= 0).count() > members / 2) {
+            if (IntStream.range(0, members)
+                            .filter(voter -> Log.ORDER.compare(log(voter), own) <= 0)
+                            .count()
+                    > members / 2) {
                 leader = candidate;
                 isOwnStep = false;
                 store(leader, new Log(own, ++term, own.index + 1, own.permit));
@@ -149,7 +152,8 @@ class RestartPermitModelTest {
         }
 
         private void tryEveryPowerCut() {
-            Set<Integer> nodes = new HashSet<>(IntStream.range(0, disks.size()).boxed().toList());
+            Set<Integer> nodes =
+                    new HashSet<>(IntStream.range(0, disks.size()).boxed().toList());
             for (Set<Integer> older : Sets.combinations(nodes, images)) {
                 List<List<Log>> choices = IntStream.range(0, disks.size())
                         .mapToObj(node -> older.contains(node) ? disks.get(node) : List.of(log(node)))
@@ -174,7 +178,9 @@ class RestartPermitModelTest {
         }
 
         private long holders(int from, int to) {
-            return IntStream.range(from, to).filter(node -> log(node).equals(log(leader))).count();
+            return IntStream.range(from, to)
+                    .filter(node -> log(node).equals(log(leader)))
+                    .count();
         }
 
         private Log log(int node) {

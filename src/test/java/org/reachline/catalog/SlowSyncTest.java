@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.testing.KnownIssue;
 
 class SlowSyncTest {
     private static final Duration SYNC = TestGroup.QUICK.electionTimeout().multipliedBy(8);
@@ -35,7 +34,6 @@ class SlowSyncTest {
     }
 
     @Test
-    
     void theMembersElectALeaderThoughEverySyncOutlastsAnElection(@TempDir Path root) throws IOException {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
                 TestGroup group = new TestGroup(root, 3)) {

@@ -1,8 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.RestartPermit;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -36,6 +35,7 @@ import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
@@ -213,8 +213,9 @@ final class TestGroup implements AutoCloseable {
     RestartPermit awaitPermit() {
         return await(() -> leads().entrySet().stream()
                 .flatMap(lead -> RestartPermit.of(lead.getValue().get(RestartPermit.KEY), "").stream()
-                        .filter(permit -> permit.allowsFoundingOf(awaitRun(lead.getKey()).invited())
-                                && succeeds(lead.getValue().confirm())))
+                        .filter(permit ->
+                                permit.allowsFoundingOf(awaitRun(lead.getKey()).invited())
+                                        && succeeds(lead.getValue().confirm())))
                 .findAny());
     }
 
@@ -431,7 +432,7 @@ final class TestGroup implements AutoCloseable {
     @Override
     public void close() {
         ticker.shutdownNow();
-stop(runningNames());
+        stop(runningNames());
         network.close();
     }
 

@@ -57,7 +57,8 @@ public record WitnessNote(CatalogFolder catalog) {
         catalog.makePrivate();
         List<Path> earlier = Folders.list(folder());
         ChecksummedFile.write(draft, VERSION, body -> body.write(Cbor.write(note)));
-        Path file = Files.move(draft, draft.resolveSibling(Birthmarks.rightName(draft)), StandardCopyOption.ATOMIC_MOVE);
+        Path file =
+                Files.move(draft, draft.resolveSibling(Birthmarks.rightName(draft)), StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(folder());
         for (Path outdated : earlier) {
             if (!outdated.equals(file)) {

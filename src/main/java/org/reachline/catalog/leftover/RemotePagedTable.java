@@ -1,6 +1,5 @@
 package org.reachline.catalog.leftover;
 
-import org.reachline.catalog.protocol.CatalogRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -13,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.FingerprintPage;
 import org.reachline.catalog.protocol.NodeCall;
 import org.reachline.catalog.protocol.ValuePage;

@@ -179,7 +179,7 @@ final class RaftLinks implements RaftServerRpc {
             setbacks.requireFew();
         }
         Duration timeout = kind == CatalogRequest.Raft.Kind.VOTE ? replica.voteTimeout() : TIMEOUT;
- boolean mayWaitForSync = kind == CatalogRequest.Raft.Kind.APPEND && !isNewcomer;
+        boolean mayWaitForSync = kind == CatalogRequest.Raft.Kind.APPEND && !isNewcomer;
         CompletableFuture<CatalogRequest.Raft.Reply> sent = new CatalogRequest.Raft(
                         transport.self(), own.ticket(), own.group(), kind, ticket, message.toByteArray())
                 .send(transport, peer, mayWaitForSync ? syncWait.longest() : timeout);

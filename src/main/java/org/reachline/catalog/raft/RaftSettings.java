@@ -1,7 +1,7 @@
 package org.reachline.catalog.raft;
 
-import java.time.Duration;
 import java.io.File;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;

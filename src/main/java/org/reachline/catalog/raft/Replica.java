@@ -95,7 +95,7 @@ public final class Replica implements AutoCloseable {
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
         pace = new ElectionPace(division, tuning, new DiskProbe(copy.folder()));
- membership = new Membership(division, admission, this::last);
+        membership = new Membership(division, admission, this::last);
         leaderWatch = new LeaderWatch(
                 transport,
                 links.tickets(),
@@ -329,12 +329,15 @@ public final class Replica implements AutoCloseable {
         scrubber.takeTurnIfDue();
         membership.review();
         Optional<Peer> leader = leader();
- pace.review(leader.isPresent());
- if (leader.isPresent() && membership.hasReachedFloor()
+        pace.review(leader.isPresent());
+        if (leader.isPresent()
+                && membership.hasReachedFloor()
                 && division.getInfo().isFollower()) {
             var _ = leaderWatch.review(leader.get());
         }
-        if (links.hasStoppedCanvassing( !pace.isStretched() && membership.hasReachedFloor() && division.getInfo().isCandidate())) {
+        if (links.hasStoppedCanvassing(!pace.isStretched()
+                && membership.hasReachedFloor()
+                && division.getInfo().isCandidate())) {
             fail("its election has stopped");
         }
     }

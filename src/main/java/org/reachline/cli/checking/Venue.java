@@ -1,13 +1,12 @@
 package org.reachline.cli.checking;
 
-import org.reachline.cli.option.CacheFolder;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.option.CacheFolder;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.option.SizeConverter;

@@ -1,6 +1,5 @@
 package org.reachline.cli.option;
 
-import org.reachline.cluster.web.KnownMembers;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.cluster.web.KnownMembers;
 import picocli.CommandLine.Option;
 
 /** Which cluster a command speaks to. */

@@ -1,6 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.cluster.protocol.Protocols;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.model.canonical.TaskQuestions;
 

@@ -1,6 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.cluster.protocol.Protocols;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.platform.store.Cbor;
 
 /**

@@ -1,6 +1,5 @@
 package org.reachline.cluster.leader;
 
-import org.reachline.cluster.protocol.Protocols;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +12,7 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.protocol.SessionFrame;

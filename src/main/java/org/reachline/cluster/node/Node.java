@@ -73,7 +73,7 @@ public final class Node implements AutoCloseable {
         this.parts = parts;
         lock(config.data());
         Peer self = config.self();
- isListed = config.cluster().lists(self);
+        isListed = config.cluster().lists(self);
         NettyTransport transport = own(new NettyTransport(
                 self,
                 new InetSocketAddress(config.listenHost(), self.port()),
@@ -99,7 +99,11 @@ public final class Node implements AutoCloseable {
                         .isPresent()));
         Roles roles = new Roles(self, catalog, leftovers, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
-        jobs = new RemoteJobService(transport, () -> catalog.isMember() ? catalog.leader() : worker.leader(), catalog::isInCatalog, catalog::listedMembers);
+        jobs = new RemoteJobService(
+                transport,
+                () -> catalog.isMember() ? catalog.leader() : worker.leader(),
+                catalog::isInCatalog,
+                catalog::listedMembers);
         graphs = new StretchRelay(transport, jobs, engine.graphs());
         transport.converse(Topic.SCHEDULE, loop.start(roles));
     }
@@ -162,7 +166,7 @@ public final class Node implements AutoCloseable {
     }
 
     /** Completes when this node is a member of the catalog, or a former one that its connection file names. For most nodes that is never. */
- public CompletableFuture<Void> whenClientsMayAsk() {
+    public CompletableFuture<Void> whenClientsMayAsk() {
         CompletableFuture<Void> joined = new CompletableFuture<>();
         pollMembership(joined);
         return joined;
@@ -175,7 +179,7 @@ public final class Node implements AutoCloseable {
     public void handOver() {
         Stopwatch watch = Stopwatch.createStarted();
         boolean hadAppointedMembers = catalog.hasAppointedMembers();
- engine.beginToLeave();
+        engine.beginToLeave();
         do {
             // A new leader must hear it too.
             sayFarewell(false);
@@ -216,7 +220,8 @@ public final class Node implements AutoCloseable {
     }
 
     private void pollMembership(CompletableFuture<Void> joined) {
-        if (catalog.isMember() || (isListed && catalog.isFormerMember())) { joined.complete(null);
+        if (catalog.isMember() || (isListed && catalog.isFormerMember())) {
+            joined.complete(null);
         } else if (!closed) {
             ThreadPools.delaying(Duration.ofMillis(POLL_MILLIS)).execute(() -> pollMembership(joined));
         }

@@ -1,7 +1,7 @@
 package org.reachline.cluster.node;
 
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Failures;

@@ -53,22 +53,29 @@ final class RemoteJobService implements JobService {
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
     private final Predicate<String> catalogIds;
- private final Supplier<List<Peer>> members;
+    private final Supplier<List<Peer>> members;
     private final Semaphore largeResults;
     private final UnaryOperator<ClientRequest> asCaller;
 
-    RemoteJobService(Transport transport, Supplier<Optional<Peer>> leader, Predicate<String> catalogIds, Supplier<List<Peer>> members) { this(transport, leader, catalogIds, members, new Semaphore(LARGE_RESULTS, true), UnaryOperator.identity());
+    RemoteJobService(
+            Transport transport,
+            Supplier<Optional<Peer>> leader,
+            Predicate<String> catalogIds,
+            Supplier<List<Peer>> members) {
+        this(transport, leader, catalogIds, members, new Semaphore(LARGE_RESULTS, true), UnaryOperator.identity());
     }
 
     private RemoteJobService(
             Transport transport,
             Supplier<Optional<Peer>> leader,
-            Predicate<String> catalogIds, Supplier<List<Peer>> members, Semaphore largeResults,
+            Predicate<String> catalogIds,
+            Supplier<List<Peer>> members,
+            Semaphore largeResults,
             UnaryOperator<ClientRequest> asCaller) {
         this.transport = transport;
         this.leader = leader;
         this.catalogIds = catalogIds;
- this.members = members;
+        this.members = members;
         this.largeResults = largeResults;
         this.asCaller = asCaller;
     }
@@ -86,7 +93,12 @@ final class RemoteJobService implements JobService {
     @Override
     public JobService withToken(String digest) {
         return new RemoteJobService(
-                transport, leader, catalogIds, members, largeResults, request -> new ClientRequest.WithToken(digest, request));
+                transport,
+                leader,
+                catalogIds,
+                members,
+                largeResults,
+                request -> new ClientRequest.WithToken(digest, request));
     }
 
     @Override

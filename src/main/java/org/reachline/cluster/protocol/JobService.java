@@ -1,9 +1,8 @@
 package org.reachline.cluster.protocol;
 
-import org.reachline.platform.transport.Peer;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterStatus;
@@ -17,6 +16,7 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The cluster's jobs, and who may use them. Thread-safe, linearizable, and the same on every catalog member.

@@ -32,7 +32,7 @@ public sealed interface Packet {
     record NameTaken(Peer holder) implements Packet {}
 
     /** The leader offers none, since it has other {@link Protocols}, so that tasks and answers may mean something else. */
- record OtherRelease(String leadersRelease) implements Packet {}
+    record OtherRelease(String leadersRelease) implements Packet {}
 
     /** The leader offers none, since its catalog has been replaced, or was recovered apart from the worker's. */
     record OtherCatalog(Peer leader) implements Packet {}

@@ -246,7 +246,8 @@ final class Fleet {
         all().forEach(host -> memory.merge(host.build(), host.memoryBytes(), Long::sum));
         memory.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
-                .ifPresent(main -> all().forEach(host -> host.ofMainBuild = host.build().equals(main.getKey())));
+                .ifPresent(main ->
+                        all().forEach(host -> host.ofMainBuild = host.build().equals(main.getKey())));
     }
 
     Optional<WorkerHost> find(String name) {

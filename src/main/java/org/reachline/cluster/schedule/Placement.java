@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.model.task.Progress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.task.Progress;
 
 /** Chooses the nodes of a group whose number of cores is given. They all run one build. */
 final class Placement {
@@ -49,7 +49,9 @@ final class Placement {
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
         List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
         candidates.sort(Comparator.comparing(host -> !threads.containsKey(host)));
-        String build = group.isEmpty() ? buildFor(run.staysOnOneNode() ? 1 : cores, candidates) : group.getFirst().host().build();
+        String build = group.isEmpty()
+                ? buildFor(run.staysOnOneNode() ? 1 : cores, candidates)
+                : group.getFirst().host().build();
         candidates.removeIf(host -> !host.build().equals(build));
         if (run.staysOnOneNode() && !candidates.isEmpty()) {
             candidates.retainAll(Set.of(
@@ -70,7 +72,8 @@ final class Placement {
         List<WorkerHost> others =
                 usable.stream().filter(host -> !host.build().equals(own)).toList();
         return attempt.progress.phase() == Progress.Phase.SEARCHING
-                && freeCoresByBuild(others).values().stream().anyMatch(free -> Math.min(cores, free) >= 2 * attempt.cores());
+                && freeCoresByBuild(others).values().stream()
+                        .anyMatch(free -> Math.min(cores, free) >= 2 * attempt.cores());
     }
 
     /** Returns the build of the best node, unless another has more of the cores that a new group is to get. */

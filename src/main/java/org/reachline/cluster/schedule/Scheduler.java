@@ -1,7 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.stream.Collectors;
-import org.reachline.catalog.Catalog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +7,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.catalog.Catalog;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.NodeLedger;

@@ -110,7 +110,11 @@ final class SpreadPlacement {
                 .count();
         int nodes = Math.min(
                 run.retries.mostNodes(run.spread()),
-                run.retries.any() && plainNodes > 0 ? plainNodes : (int) fleet.all().stream().filter(host -> host.ofMainBuild && !host.drained && !hanging.contains(host)).count());
+                run.retries.any() && plainNodes > 0
+                        ? plainNodes
+                        : (int) fleet.all().stream()
+                                .filter(host -> host.ofMainBuild && !host.drained && !hanging.contains(host))
+                                .count());
         boolean needsAll = run.hasLackedMemory()
                 && !run.retries.keepsBreaking()
                 && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));

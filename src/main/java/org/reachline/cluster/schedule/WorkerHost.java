@@ -52,7 +52,6 @@ final class WorkerHost {
     /** Whether it runs the build that has the most memory in the cluster. All do, except during an upgrade. */
     boolean ofMainBuild = true;
 
-
     /** Whether this is the first session of its process. */
     boolean startedAnew;
 

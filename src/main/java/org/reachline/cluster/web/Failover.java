@@ -56,8 +56,8 @@ final class Failover implements AutoCloseable {
     private final Set<Peer> late = ConcurrentHashMap.newKeySet();
 
     Failover(KnownMembers known, ClientPatience patience) {
- this.known = known;
- cluster = known.cluster();
+        this.known = known;
+        cluster = known.cluster();
         this.patience = patience;
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)

@@ -1,6 +1,5 @@
 package org.reachline.cluster.web;
 
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -42,9 +42,8 @@ public final class KnownMembers {
     public KnownMembers(ClusterFile cluster, @Nullable Path folder) {
         this.cluster = cluster;
         // Each connection file has a note of its own, since another may lead to the cluster through a proxy.
-        String name = Hashing.sha256()
-                .hashString(cluster.listing().toString(), UTF_8)
-                .toString();
+        String name =
+                Hashing.sha256().hashString(cluster.listing().toString(), UTF_8).toString();
         file = folder == null ? null : folder.resolve(name + ".1");
         try {
             if (file != null && Files.exists(file)) {
@@ -68,7 +67,7 @@ public final class KnownMembers {
         List<Peer> present = learned;
         Set<Peer> addresses = addressesOf(present);
         Set<String> names = new HashSet<>();
- Set<Peer> listed = addressesOf(cluster.catalog());
+        Set<Peer> listed = addressesOf(cluster.catalog());
         return Stream.of(
                         cluster.catalog().stream().filter(node -> addresses.contains(Group.addressOf(node))),
                         present.stream().filter(node -> !listed.contains(Group.addressOf(node))),

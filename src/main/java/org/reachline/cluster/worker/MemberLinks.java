@@ -1,6 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.protocol.Protocols;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Protocols;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.platform.transport.Peer;
 

@@ -87,8 +87,9 @@ final class Uplink {
     }
 
     void receive(Packet.OtherRelease refusal) {
-        misfit = "this node runs %s, and the leader %s, whose protocols differ. Stop all nodes, and start them on one release"
-                .formatted(release, refusal.leadersRelease());
+        misfit =
+                "this node runs %s, and the leader %s, whose protocols differ. Stop all nodes, and start them on one release"
+                        .formatted(release, refusal.leadersRelease());
         complain(misfit);
     }
 

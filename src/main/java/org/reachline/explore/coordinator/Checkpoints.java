@@ -33,7 +33,6 @@ import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Sample;
 import org.reachline.platform.store.Cbor;
-
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package org.reachline.platform.store;
 
-import java.net.URL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -8,6 +7,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.URISyntaxException;
+import java.net.URL;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.function.Supplier;
@@ -36,7 +36,8 @@ public final class Release {
     static String build(Path jar, String folder) throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
         try (ZipFile entries = new ZipFile(jar.toFile())) {
-            entries.stream().filter(entry -> entry.getName().startsWith(folder))
+            entries.stream()
+                    .filter(entry -> entry.getName().startsWith(folder))
                     .sorted(Comparator.comparing(entry -> entry.getName()))
                     .forEach(entry -> hasher.putString(entry.getName(), UTF_8).putLong(entry.getCrc()));
         }

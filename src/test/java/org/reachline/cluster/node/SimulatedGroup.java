@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
@@ -72,7 +73,9 @@ final class SimulatedGroup {
     void resize(List<Assignment.Member> members) {
         wanted = new LinkedHashMap<>();
         members.forEach(member -> wanted.put(simulation.node(member.peer()).life(), member.threads()));
-        assertThat(Sets.union(wanted.keySet(), present.keySet()).stream().map(life -> life.build).distinct())
+        assertThat(Sets.union(wanted.keySet(), present.keySet()).stream()
+                        .map(life -> life.build)
+                        .distinct())
                 .as("the builds in one group")
                 .hasSize(1);
         long nowMillis = simulation.time.nowMillis();

@@ -52,6 +52,7 @@ final class SimulatedNode {
 
     /** What its next process is started with. */
     String release = "simulated";
+
     boolean hasOtherProtocols;
 
     String catalogId = "";

@@ -3,6 +3,7 @@ package org.reachline.cluster.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +20,6 @@ import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReservedPorts;
-import java.net.InetSocketAddress;
 
 @Timeout(120)
 class KnownMembersTest {

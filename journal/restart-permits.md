@@ -69,4 +69,15 @@ it tries every absent member with every *f* disks at every earlier state. It fin
 
 ## Measured
 
-MEASURED
+Real processes on a machine with more than a process for each core, one run each. The time is from the start of the nodes to the first acknowledged job.
+
+| Fault | 0.6.0 | Now |
+|---|---|---|
+| Power cut; four of five named members and a worker return | No write in 75 s | 17 s |
+| The same, with three named members that have grown to five | No write in 75 s, with two of three | 20 s |
+| One of three is dead, and another's machine restarts | No write in 75 s | 35 s |
+| One of three is dead, and another is down for 35 s | No write in 75 s | 36 s |
+| All three named members are lost, one and then two | A stall | Replaced after 28 s and 33 s. A token's file with only those three still worked. They had their places back 21 s after they started. |
+| `TERM` to all eight nodes; then only the named members start | | The stop took 5 s, and the start 12 s |
+
+etcd takes under 1 s in the first four. Here 10 s, or 30 s for three members, are the wait for the absent member, and most of the rest is the start of the processes.

@@ -22,7 +22,3 @@ The leader refused a node of any other build, even for one changed line of the l
 
 A run with `--spread`, or one that has lacked memory, keeps to the build with the most memory. Otherwise it would wait for a group that cannot be had. It may go to disk sooner during an upgrade.
 Every simulated test now asserts that no group has two builds.
-
-## Measured
-
-MEASURED

@@ -37,7 +37,8 @@ record Appointments(String catalogId, Set<String> appointed, List<Peer> displace
     }
 
     private Optional<Appointments> afterRecovery(Group members) {
-        boolean keepsEnough = Sets.difference(Set.copyOf(members.names()), appointed).size() >= MemberPlan.LEAST_NAMED_TO_GROW;
+        boolean keepsEnough =
+                Sets.difference(Set.copyOf(members.names()), appointed).size() >= MemberPlan.LEAST_NAMED_TO_GROW;
         return keepsEnough ? Optional.of(new Appointments(catalogId, appointed, List.of())) : Optional.empty();
     }
 

@@ -66,7 +66,7 @@ final class PermitKeeper {
         List<Peer> witnesses = List.copyOf(new CatalogRequest.Enrol(number, reach)
                 .sendToAll(transport, wanted, Census.TIMEOUT)
                 .keySet());
-        if ( needsWitness == !witnesses.isEmpty()) {
+        if (needsWitness == !witnesses.isEmpty()) {
             RestartPermit permit = new RestartPermit(catalogId, number, members, witnesses, copies, false);
             write(permit);
             write(permit.withGrant(true));

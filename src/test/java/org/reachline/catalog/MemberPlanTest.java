@@ -16,10 +16,7 @@ import org.reachline.platform.transport.Peer;
 /** Each node is a letter, and a capital one runs on the machine of the small one. The first member leads. */
 class MemberPlanTest {
     @ParameterizedTest(name = "{0}")
-    @CsvSource(
-            delimiter = '|',
-            textBlock =
-                    """
+    @CsvSource(delimiter = '|', textBlock = """
             # claim                                      | members | appointed | displaced | quiet | gone | workers | next
             three grow on five machines                  | abc     | ''        | ''        | ''    | ''   | vw      | v
             three do not grow to four                    | abc     | ''        | ''        | ''    | ''   | vV      | ''
@@ -66,8 +63,8 @@ class MemberPlanTest {
 
     private static List<Peer> peers(String letters) {
         return letters.chars()
-                .mapToObj(letter ->
-                        new Peer(Character.toString(letter), "host", letter, Character.toString(Character.toLowerCase(letter))))
+                .mapToObj(letter -> new Peer(
+                        Character.toString(letter), "host", letter, Character.toString(Character.toLowerCase(letter))))
                 .toList();
     }
 

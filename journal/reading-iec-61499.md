@@ -29,7 +29,7 @@ FORTE queues all that are due before it runs any. A guard cannot test that a clo
 | Run the blocks again along a trace | A stored result, the page and `simulate` would each need the reader. |
 | **One module, with dotted names, and the story in a transition's name** | Every report has it for nothing. A `~` marks what is hidden. |
 
-The price of one module is that composition cannot split a controller. I expected 30 independent toggles to be counted at once. They ran out of 300 MB after 217 s.
+The price of one module is that composition cannot split a controller. I expected 30 independent toggles to be counted at once. They ran out of 300 MB after 217 s, until it was [split into parts](#independent-parts).
 
 A natural number is the tokens of one place, so `CV >= 3` needs no new syntax. A state that is only passed through gets no place: `not ECC.Trip` would otherwise hold although the block trips.
 
@@ -89,6 +89,49 @@ Nothing was wrong with a changed library file behind a stored result, 23 ways of
 
 **The random test was too weak.** Its author had lowered the least size of the largest sample from 20 to 10, since that was 18. The model judged that the guard had been right: the median controller showed 3 combinations of values, and 10 of the 60 only one.
 Each state now also counts a variable on, and two of three states can always be left. With the same seeds the median is 8 and the largest 44. The guard is 20 again, and the median has one too.
-A planted fault in emptying a place is found by 42 seeds, against 27 before. Three other planted faults gave no result within 20 s with either generator, where a right net takes 4 s. With the closure of values forced, all 60 agree too. The test still has no timers.
+A planted fault in emptying a place is found by 42 seeds, against 27 before. Three other planted faults gave no result within 20 s with either generator, where a right net takes 4 s. With the closure of values forced, all 60 agree too. 
 
 The lookup of drivers by hashing is right: they were a sorted set before, so their order and the stored format are unchanged.
+
+## Independent parts
+
+Two things made 30 toggles a product of 2^30: the search for cases, and composition, which saw one basic instance.
+
+- **The search.** The wiring tells which events and timers can meet in a block or a variable. Each such part is now searched alone, from the start's states. Reading then needs no closure of values for such a controller, so its counters are followed to 256 values. A check in the product confirms that no two parts' cases share a cell.
+- **The net.** The start, the faults and, with a plant, one token for the whole controller had arcs to everything. A chain of INIT events thus joined all blocks. The start and the faults now act through forced transitions, and each part has its own token and outbox. Outputs of two parts may therefore mix, which only adds runs.
+- **The instances.** My first try split the instance in composition's layout, by a place's name. It changed nothing, since a task has no names by then. Child instances in the model itself would have shown in about 40 places that use paths. So the split is made where a task gets its canonical form.
+
+| Model, one thread, busy machine | Before | Now |
+|---|---|---|
+| 30 toggles | Undecided after 15 s | 1,073,741,825 states in 3.4 s, with 300 MB |
+| The same, with one toggle of another type, on a warm store | Not run | 29 components reused, 1 built |
+| The same, with 30 jittering timers as their plant, by composition | Not run | 2.4e31 states in 6.6 s. The automatic method had no verdict within 10 s and 300 MB. |
+
+Blocks that send to each other are still one part. Arcs never cross instances, and a reaction writes to all of them in one step.
+
+## No auxiliary names
+
+A trace had to list every fired transition, or `replay` could not fire it. It now lists a reaction by its story alone. That is enough, since the story has the cause and each input that was read, and in one state those give one case. `replay` seeks the step that has just these names. The numbers of the cases are gone from traces, so those no longer change with an edit elsewhere.
+Exports use the same names. The diagram of a module shows its ECCs.
+
+An integer that can be negative or large has a place for each value. I first meant to rewrite comparisons while the text is expanded. That goes by the name of an instance, so it would be wrong where two configurations give one name to different controllers. It is done for each configuration, on the flat formula.
+
+## A third reading
+
+Another model settled what the second had left open, by 4diac's sources.
+
+| Text | It was read as | Now |
+|---|---|---|
+| `n <> 0 AND 6 / n > 1` | The right side was skipped | A fault. 4diac exports `func_AND(a, b)`, a C++ call that works out both. Its debugger does skip, but the rules that we state are FORTE's. `SEL` and `MUX` are calls too. |
+| `m[i, j]`, `m[i][j]` | Unchecked | Each dimension is checked. |
+| `s.part[i]` | Unchecked | Refused, unless the index is a literal |
+| `s.count / n`, `1 / TRUNC(r)` | Unchecked, since the type was not tracked | Checked or refused, unless an operand is a REAL. A new test's row found this by chance. |
+
+Looking at every operand would split reactions into more cases, so only those with a division, an index or a `MUX` are worked out beforehand.
+
+The random test now has 60 further controllers with two cycles and a delay, against a run of the blocks that counts milliseconds and tries each order of due timers. A third of them have independent parts. It found no fault.
+
+**2,258 further public files** were read: 4diac's library, three projects, and every fifth file of a school's workspace. None crashed the reader, and the stricter rules refuse none that was read before.
+The conversions to and from text, `E_MUX_n`, `MUL_n` and `AND_BOOL_n` were common and cheap, and raised those that are read from 1,043 to 1,158. Most of the rest are service blocks without a body, or need a range.
+
+**FORTE's 40 runs** were also followed through `simulate`, with each expiry at FORTE's time and the deliveries to ECCs in its order. Three at first seemed to have no path. Orders of timers with equal effects share one step, which the script had not allowed for.

@@ -133,6 +133,11 @@ public final class ReactionNames {
         return List.of(chart + parts.group(2), chart + parts.group(3).replaceFirst("_+$", ""));
     }
 
+    /** Returns the path of the block, if a transition marks a part of its ECC, and else the name as it is. */
+    public static String blockOrSelf(String name) {
+        return unused(name).isPresent() ? name.substring(0, name.lastIndexOf(".ECC.")) : name;
+    }
+
     /** Says what it means that a transition never fires, if that marks a part of an ECC. */
     public static Optional<String> unused(String name) {
         Matcher transition = ECC_TRANSITION.matcher(name);

@@ -36,6 +36,14 @@ class BlockFindingsTest {
                 .containsPattern("Door.fbt:\\d+:1: warning: Door never takes this ECC transition, Idle -> Jammed")
                 .contains("Door never enters the ECC state Jammed", "rules of 4diac FORTE")
                 .doesNotContain("~", "OnREQOPEN");
+
+        Path pair = new BlockXml("Pair")
+                .in("GO")
+                .block("a", "Door")
+                .block("b", "Door")
+                .wire("Event", "GO a.REQ")
+                .write(folder, "fbt");
+        assertThat(commands.check(0, pair)).contains("Pair.a never enters the ECC state Jammed, nor does Pair.b");
     }
 
     @Test

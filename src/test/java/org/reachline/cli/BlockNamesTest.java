@@ -55,6 +55,22 @@ class BlockNamesTest {
     }
 
     @Test
+    void aResultWithoutCountsNamesNoAuxiliaryPlace() throws IOException {
+        BlockXml hall = new BlockXml("Hall")
+                .in("KNOCK")
+                .block("bell", "E_CYCLE", "DT=T#1s")
+                .wire("Event", "KNOCK bell.START");
+        for (int number = 0; number < 8; number++) {
+            hall.in("E" + number)
+                    .block("d" + number, "Door", "OPEN=TRUE")
+                    .wire("Event", "E%1$s d%1$s.REQ".formatted(number), "bell.EO d%s.KNOCK".formatted(number));
+        }
+
+        assertThat(commands.check(1, hall.write(folder, "fbt"), "--verdicts-only", "--json"))
+                .doesNotContain("~");
+    }
+
+    @Test
     void anExportHasNothingAuxiliary() throws IOException {
         Path markings = folder.resolve("markings.tsv");
         Path graph = folder.resolve("graph.dot");

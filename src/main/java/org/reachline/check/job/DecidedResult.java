@@ -40,6 +40,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.Switch;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
@@ -192,6 +193,8 @@ final class DecidedResult {
                 IntStream.range(0, never ? 0 : net.places().size())
                         .filter(place -> !bounded.get(place))
                         .mapToObj(place -> net.places().get(place).name())
+                        // A controller's auxiliary places are bounded by the way they are made.
+                        .filter(name -> !ReactionNames.isGenerated(name))
                         .toList(),
                 never ? Reuse.NEVER_ENTERED : reuse(index));
     }

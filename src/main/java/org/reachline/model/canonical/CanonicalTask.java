@@ -17,6 +17,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.canonical.TaskOrder.NetOrder;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Outcome;
@@ -231,12 +232,13 @@ public final class CanonicalTask {
         return switch (kind) {
             case CONFIGURATION -> configuration.name();
             case PLACE ->
-                configuration.places().get(net.places().original(index)).name();
+                ReactionNames.spelled(
+                        configuration.places().get(net.places().original(index)).name());
             case TRANSITION ->
-                configuration
+                ReactionNames.spelled(configuration
                         .transitions()
                         .get(net.transitions().original(index))
-                        .name();
+                        .name());
             case INVARIANT ->
                 configuration.invariants().get(net.invariants().original(index)).name();
             case INSTANCE -> net.instances().get(index).path();

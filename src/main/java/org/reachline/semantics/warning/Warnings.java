@@ -200,16 +200,14 @@ public final class Warnings {
     }
 
     static Warning neverFiredWarning(Location declaration, List<String> paths) {
-        String others = paths.size() == 1 ? "" : ", nor does " + Phrases.list(paths.subList(1, paths.size()), "or");
+        List<String> further =
+                paths.stream().skip(1).map(ReactionNames::blockOrSelf).toList();
+        String others = further.isEmpty() ? "" : ", nor does " + Phrases.list(further, "or");
         return new Warning(
                 Kind.NEVER_FIRES,
                 declaration,
-                ReactionNames.unused(paths.getFirst())
-                        .map(first -> first
-                                + (paths.size() == 1
-                                        ? ""
-                                        : " (and the same for " + (paths.size() - 1) + " more of its type)"))
-                        .orElse("transition " + paths.getFirst() + " never fires" + others),
+                ReactionNames.unused(paths.getFirst()).orElse("transition " + paths.getFirst() + " never fires")
+                        + others,
                 paths.stream().map(path -> new Subject(path, null)).toList());
     }
 

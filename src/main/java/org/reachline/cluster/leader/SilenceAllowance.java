@@ -9,6 +9,16 @@ final class SilenceAllowance {
     private static final long SHORTEST_MILLIS = 3_000;
     private static final long LONGEST_MILLIS = 8_000;
     private static final long MEMORY_MILLIS = 20_000;
+
+    /**
+     * A process that holds many states pauses for longer, and those take about this long to make again. So to wait for it is the lesser
+     * risk. See {@code journal/mending-a-search.md}.
+     */
+    private static final long MILLIS_PER_GIB_HELD = 8_000;
+
+    /** A search gives up a silent member after 30 s by itself. */
+    private static final long LONGEST_STANDSTILL_MILLIS = 20_000;
+
     private static final int MASS_SILENCE_NODES = 3;
 
     private long worstDelayMillis;
@@ -24,11 +34,14 @@ final class SilenceAllowance {
 
     /**
      * Returns three times the longest recent silence that ended well, or the longest wait if many are quiet at once, or
-     * if the worker's process only stands still, as in a pause of its collector.
+     * if the worker's process only stands still, as in a pause of its collector. Such a worker gets more for the memory that its work holds.
      */
-    long millis(boolean standsStill, int quietNodes, int nodes) {
+    long millis(boolean standsStill, long heldBytes, int quietNodes, int nodes) {
+        if (standsStill) {
+            return Math.min(LONGEST_STANDSTILL_MILLIS, LONGEST_MILLIS + (MILLIS_PER_GIB_HELD * (heldBytes >> 20) >> 10));
+        }
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
-        return standsStill || massSilence
+        return massSilence
                 ? LONGEST_MILLIS
                 : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
     }

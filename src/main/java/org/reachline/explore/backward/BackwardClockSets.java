@@ -19,8 +19,13 @@ public final class BackwardClockSets extends CountedShards {
     private final WorkLimits portions;
     private final BatchPost post;
     private final SetOwner owner;
+private final MarkingStore store;
+private final OwnMarkings own;
 
-    /** It takes over the markings of the counted shards, and leaves their store empty. */
+/** Has all that it holds beside the sets. */
+private final MemoryAccount memory;
+
+    /** It takes over the markings of the counted shards, and leaves their store empty. The account is for it alone, and is closed with those shards. */
     public BackwardClockSets(
             Shards counted,
             SpillFiles spillFiles,
@@ -33,10 +38,9 @@ public final class BackwardClockSets extends CountedShards {
             WorkLimits portions) {
         super(counted, new BatchStore(spillFiles, _ -> {}));
         this.portions = portions;
-        sets = graph.sets();
+        this.store = store; this.memory = memory; sets = graph.sets();
         Columns columns = new Columns(sets.store(), memory, files);
-        OwnMarkings own =
-                new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), OwnMarkings.Filter.ALL, columns);
+        own = new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), OwnMarkings.Filter.ALL, columns);
         store.freeTables();
         short[] owners = map.owners();
         long shards = IntStream.range(0, owners.length)
@@ -102,6 +106,20 @@ public final class BackwardClockSets extends CountedShards {
 
     @Override
     public long pendingMarkings() {
-        return owner.pendingCount();
+        return owner.pendingCount(); }
+
+    @Override
+    public long memoryBytes() {
+        return super.memoryBytes() + memory.heldBytes();
     }
+
+    @Override
+    public boolean turnForward() {
+        own.putBack(store);
+        memory.close();
+        files.close();
+        return true;
+    }
+
+    
 }

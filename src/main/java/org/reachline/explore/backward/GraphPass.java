@@ -35,7 +35,7 @@ abstract class GraphPass {
             Columns columns) {
         /** Is for an owner that has its graph to itself. */
         static Ground of(SetGraph graph, OwnMarkings own, double share, Columns columns) {
-            MovePreimages preimages = graph.newPreimages();
+            MovePreimages preimages = graph.newPreimages(columns.memory);
             return new Ground(
                     graph,
                     new MarkingGraph(own, columns),

@@ -85,6 +85,16 @@ final class OwnMarkings {
         return buckets.get(sections.get((configuration + 1) * ShardFunction.GROUPS));
     }
 
+    /** Puts all markings back into the store that they were taken from, whose tables have been freed. */
+    void putBack(MarkingStore store) {
+        for (int section = 0; section < sections.size() - 1; section++) {
+            int limit = buckets.get(sections.get(section + 1));
+            for (int marking = buckets.get(sections.get(section)); marking < limit; marking++) {
+                store.putBack(cells(), marking * words, section % ShardFunction.GROUPS, visited.get(marking));
+            }
+        }
+    }
+
     /** Returns the number of the marking whose words begin at {@code at}, or {@link #ABSENT}. */
     int numberOf(int[] source, int at, int group) {
         return find(source, at, bucketOf(source, at, group));

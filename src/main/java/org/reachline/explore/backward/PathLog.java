@@ -58,7 +58,7 @@ final class PathLog {
     }
 
     private void beginPage() {
-        if (columns.memory.roomBytes() < columns.memory.heldBytes() / HELD_PER_ROOM) {
+        if (columns.memory.roomBytes() < columns.memory.familyBytes() / HELD_PER_ROOM) {
             for (Page page : pages) {
                 page.markings.swapOut();
                 page.sets.swapOut();

@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * Says when a search's next checkpoint is due. A timed one holds every state, so large ones are further apart than the user asked.
  * A search on several nodes is the likeliest to lose one, so its cheap ones are closer. The first never is, since most searches end before it.
- * After a fault, the next may come sooner than any of these times. So the search then saves after a second, and whenever it has run twice as long.
+ * After a fault, the next may come sooner than any of these times. So a search that was restored saves after a second, and whenever it has run twice as long.
+ * One that was repaired expects further faults, and spaces its checkpoints by Young's rule.
  * Used by the coordinator's thread.
  */
 final class CheckpointSpacing {
@@ -30,6 +31,15 @@ final class CheckpointSpacing {
 
     private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
 
+    /** A repair takes about so many times as long as a checkpoint. */
+    private static final int REPAIR_PER_SAVING = 2;
+
+    /** A repair costs a group about this part of the time since its checkpoint. See {@code journal/mending-a-search.md}. */
+    private static final double PART_REDONE = 0.4;
+
+    /** The next fault is expected after as long as the search has run since the last, but no sooner than this. */
+    private static final long LEAST_NANOS_TO_FAULT = TimeUnit.SECONDS.toNanos(20);
+
     private final LongSupplier asked;
     private final BooleanSupplier afterFault;
     private final long startNanos;
@@ -37,6 +47,9 @@ final class CheckpointSpacing {
     private long widestFrontier;
     private boolean ebbing;
     private boolean repaired;
+
+
+
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
@@ -55,15 +68,28 @@ final class CheckpointSpacing {
         savedNanos = nowNanos;
     }
 
-    /** The search has outlasted a fault with most of its tables, so it need not hurry to save them. */
-    void recordRepaired() {
+    /**
+     * The search has outlasted a fault with most of its tables.
+     *
+     * @param unsavedNanos for how long it had searched since its last checkpoint
+     */
+    void recordRepaired(long repairNanos, long unsavedNanos, long nowNanos) {
         repaired = true;
+        costNanos = repairNanos / REPAIR_PER_SAVING;
+        restoredNanos = nowNanos;
+        savedNanos = nowNanos - unsavedNanos;
     }
+
+    /** Whether a move should begin with a checkpoint. A repair from an earlier one would have to fire steps again. */
+    boolean isDueBeforeMove() {
+        return repaired;
+    }
+
+
 
     /** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
-        savedNanos = nowNanos;
-        widestFrontier = 0;
+        savedNanos = nowNanos;  widestFrontier = 0;
         earlierCostNanos = costNanos;
         costNanos = heldNanos;
     }
@@ -82,8 +108,16 @@ final class CheckpointSpacing {
      * @param spread whether its states are on several nodes
      */
     boolean isDue(boolean alone, boolean spread, long nowNanos) {
+        if (repaired && spread) {
+            return sinceSavedNanos(nowNanos) >= Math.max(asked.getAsLong() / 2, youngsIntervalNanos(nowNanos));
+        }
         return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread)
                 || (!repaired && isDueAfterFault(savedNanos - restoredNanos, nowNanos));
+    }
+
+    /** Returns the interval at which checkpoints cost as much as the work that faults undo. Their sum is then least. */
+    private long youngsIntervalNanos(long nowNanos) {
+        return (long) Math.sqrt(2.0 * costNanos * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos) / PART_REDONE);
     }
 
     private boolean isDueAfterFault(long intervalNanos, long nowNanos) {

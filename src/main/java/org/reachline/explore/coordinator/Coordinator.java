@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.slf4j.LoggerFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -414,6 +415,7 @@ public final class Coordinator extends Actor {
         failure.sightings().forEach(ledger::add);
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
         if (failure.sender() != SearchParty.COORDINATOR && goesOnAfter(limit)) {
+            LoggerFactory.getLogger(Coordinator.class).debug("going back to the checkpoint for more room: {}", limit.getMessage());
             restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(starts::startFrom)));
             return;
         }

@@ -15,7 +15,7 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * Has the owners of a finished count carry out {@link SetOrder}s, one list at a time. Their shards stay where they are. If a node
- * is lost, the next attempt counts from the last checkpoint and gives its orders again. Used by the coordinator's thread.
+ * is lost, the next attempt makes its shards again, and gives its orders anew. Used by the coordinator's thread.
  */
 final class CountedOwners {
     private final SearchController.Parts parts;

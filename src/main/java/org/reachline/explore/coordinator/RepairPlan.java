@@ -75,7 +75,13 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
         return survivors.deal(owners, replacesLostOwners(owners) ? newcomers : owners, division);
     }
 
-    boolean replacesLostOwners(List<SearchParty> owners) {
+    /** Returns for how long an owner had worked since the checkpoint, on average. */
+    long unsavedNanos() {
+        long savedNanos = checkpoint.map(saved -> saved.manifest().busyNanos()).orElse(0L);
+        return Math.max(0, survivors.asCheckpoint().busyNanos() - savedNanos) / survivors.formerOwners();
+    }
+
+    private boolean replacesLostOwners(List<SearchParty> owners) {
         return checkpoint.isPresent()
                 && owners.size() > survivors.workers().size()
                 && owners.size() >= survivors.formerOwners();

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -118,14 +119,11 @@ final class SearchController {
         phase = Progress.Phase.RESTORING;
         long sinceNanos = session.nanoTime();
         new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> {
-            spacing.recordRepaired();
-            // Newcomers that have taken the lost owners' places are busy catching up, which says nothing of the
-            // balance.
-            balancer.adopt(
-                    last,
-                    plan.replacesLostOwners(last.owners()) ? session.nanoTime() - sinceNanos : 0,
-                    parts.ledger().busyNanos());
-            searchRestored();
+            long repairNanos = session.nanoTime() - sinceNanos;
+            spacing.recordRepaired(repairNanos, plan.unsavedNanos(), session.nanoTime());
+            // The new owners are busy catching up, which says nothing of the balance. A move would also take about as long again.
+            balancer.adopt(last, repairNanos, parts.ledger().busyNanos());
+            search();
         });
     }
 
@@ -133,10 +131,7 @@ final class SearchController {
         return assignment.after(parts.ledger().past(parts.roster().start()));
     }
 
-    private void searchRestored() {
-        spacing.recordRestored(session.nanoTime());
-        search();
-    }
+    
 
     /** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
@@ -159,11 +154,9 @@ final class SearchController {
                     .ifPresent(saved ->
                             parts.ledger().noteContained(saved.pointer().id()));
             balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-            searchRestored();
-        });
-    }
+            spacing.recordRestored(session.nanoTime()); search(); }); }
 
-    private void search() {
+ private void search() {
         phase = Progress.Phase.SEARCHING;
         poller.poll(WaveOrder.Phase.EXPAND, status -> {
             if (options.failFast()
@@ -322,7 +315,18 @@ final class SearchController {
                                         status.notesOf(Note.Surveyed.class),
                                         parts.ledger().busyNanos(),
                                         parts.roster()::roomBytes)
-                                .ifPresentOrElse(better -> move(better, this::search), this::search));
+                                .ifPresentOrElse(this::moveAndSearch, this::search));
+    }
+
+    private void moveAndSearch(WaveOrder.Assign assignment) {
+        if (!spacing.isDueBeforeMove() || parts.checkpoints().busy()) {
+            move(assignment, this::search);
+            return;
+        }
+        beginSaving(false, (checkpoint, heldNanos) -> poller.settle(_ -> {
+            recordSaved(session.nanoTime() - heldNanos);
+            move(assignment, () -> parts.waves().send(assignment.owners(), new WaveOrder.Match(checkpoint), _ -> search()));
+        }));
     }
 
     private void move(WaveOrder.Assign assignment, Runnable then) {
@@ -335,8 +339,7 @@ final class SearchController {
                             parts.roster().ready(),
                             withPast(assignment),
                             _ -> poller.settle(after -> {
-                                moving = false;
-                                checkState(
+                                moving = false;  checkState(
                                         Arrays.equals(before.states(), after.states()), "states were lost in a move");
                                 balancer.adopt(
                                         assignment,
@@ -358,40 +361,42 @@ final class SearchController {
     }
 
     private void save() {
-        parts.checkpoints().announce();
         boolean handingOver = parts.handle().suspending();
-        long askedNanos = session.nanoTime();
-        poller.settle(
-                _ -> { // Until the cut, the workers took in their batches. That costs nothing more unless they had to
-                    // load for it.
-                    long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
-                    savedAsWanted = saveWanted;
-                    List<SearchParty> owners = balancer.current().owners();
-                    Manifest manifest = parts.ledger()
-                            .cut(
-                                    parts.spill().spilling()
-                                            ? new byte[0]
-                                            : balancer.current().map().function(),
-                                    handingOver);
-                    parts.ledger().expectWriters(owners.size());
-                    WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current());
-                    parts.ledger().noteContained(new CheckpointId(session.attempt(), order.checkpoint()));
-                    parts.waves().send(owners, order, _ -> {
-                        if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
-                            searchWhileWriting(session.nanoTime() - heldNanos);
-                        } else {
-                            poller.settle(_ -> {
-                                recordSaved(session.nanoTime() - heldNanos);
-                                if (handingOver) {
-                                    handOver();
-                                } else {
-                                    poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
-                                }
-                            });
-                        }
-                    });
-                });
+        beginSaving(handingOver, (_, heldNanos) -> {
+            if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
+                searchWhileWriting(session.nanoTime() - heldNanos);
+                return;
+            }
+            poller.settle(_ -> {
+                recordSaved(session.nanoTime() - heldNanos);
+                if (handingOver) {
+                    handOver();
+                } else {
+                    poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
+                }
+            });
+        });
     }
+
+    /** Once every owner has begun its part of a checkpoint, gives that and the time from which it has held the search up. */
+    private void beginSaving(boolean handingOver, ObjLongConsumer<CheckpointId> then) {
+        parts.checkpoints().announce();
+        long askedNanos = session.nanoTime();
+        poller.settle(_ -> {
+            // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
+            long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
+            savedAsWanted = saveWanted;
+            List<SearchParty> owners = balancer.current().owners();
+            Manifest manifest = parts.ledger()
+                    .cut(parts.spill().spilling() ? new byte[0] : balancer.current().map().function(), handingOver);
+            parts.ledger().expectWriters(owners.size());
+            WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current());
+            CheckpointId checkpoint = new CheckpointId(session.attempt(), order.checkpoint());
+            parts.ledger().noteContained(checkpoint);
+            parts.waves().send(owners, order, _ -> then.accept(checkpoint, heldNanos));
+        });
+    }
+
 
     /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */
     private void searchWhileWriting(long orderingNanos) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.util.ArrayDeque;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Deque;
@@ -91,6 +92,7 @@ final class ClockSetShards implements MemoryShards {
     private @Nullable Deque<TableStretch> uncounted;
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
+private @Nullable MemoryAccount backwardMemory;
 
     private BitSet owned = new BitSet();
 
@@ -98,6 +100,9 @@ final class ClockSetShards implements MemoryShards {
     private BitSet lost = new BitSet();
 
     private @Nullable SetRefiring refiring;
+
+    /** The batches of its {@link SenderLog} that this repair has yet to send again. */
+    private Deque<byte[]> unreplayed = new ArrayDeque<>();
 
     /** Closing it closes the account. */
     ClockSetShards(
@@ -160,6 +165,8 @@ final class ClockSetShards implements MemoryShards {
             gained.andNot(owned);
         }
         gained.stream().map(ShardFunction::groupOf).forEach(store.changes::noteGroup);
+        owned.andNot(map.shardsOf(self));
+        router.log.assign(map, regrouped || !owned.isEmpty(), !gained.isEmpty());
         owned = map.shardsOf(self);
         int[] owners =
                 seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
@@ -219,8 +226,7 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void resume() {
-        refiring = null;
+    public void resume() { refiring = null; unreplayed.clear();
         threads = 1;
         team.resize(1);
         if (uncounted != null) {
@@ -236,7 +242,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void beginRepair(BitSet lostShards) {
-        lost = lostShards;
+        lost = lostShards; router.log.beginRepair();
 
         // The sums of a group may have arrived without its markings.
         lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
@@ -250,17 +256,23 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void refire(int checkpointsBack) {
-        refiring = lost.isEmpty() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack);
+        Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
+        unreplayed = logged.orElseGet(ArrayDeque::new);
+        refiring = lost.isEmpty() || logged.isPresent() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack);
     }
 
     @Override
     public void noteCheckpoint() {
-        store.changes.noteCheckpoint(store.size());
+        store.changes.noteCheckpoint(store.size()); router.noteCheckpoint();
     }
 
     @Override
     public boolean settle() {
-        boolean any = refiring != null;
+        boolean any = !settled();
+        if (!unreplayed.isEmpty()) {
+            collectIfDue();
+            router.onlyFor(lost, () -> router.replay(unreplayed.remove()));
+        }
         for (long work = 0; refiring != null && work < portions.work(); ) {
             collectIfDue();
             long done = refiring.advance();
@@ -272,7 +284,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public boolean settled() {
-        return refiring == null;
+        return refiring == null && unreplayed.isEmpty();
     }
 
     @Override
@@ -285,7 +297,7 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public boolean expand() {
+    public boolean expand() { router.endRepair();
         // By now all the markings that were moved or restored have arrived.
         unsown.forEach(this::sow);
         unsown = List.of();
@@ -428,7 +440,11 @@ final class ClockSetShards implements MemoryShards {
     }
 
     BackwardShards turnBackward(ShardMap map, int self, SpillFiles files, OwnerFinder finder) {
-        return new BackwardClockSets(this, files, graph, store, memory, map, finder, self, portions);
+        // The sets that its links remember will not outlast a collection.
+        router.forgetLinks();
+        router.log.keepLatest(1);
+        backwardMemory = memory.newAccount();
+        return new BackwardClockSets(this, files, graph, store, backwardMemory, map, finder, self, portions);
     }
 
     /** These tables are empty, and {@code load} fills them with the markings of one slice's batches. */
@@ -519,7 +535,6 @@ final class ClockSetShards implements MemoryShards {
         if (lister != null) {
             lister.close();
         }
-        team.close();
-        memory.close();
+        team.close(); if (backwardMemory != null) { backwardMemory.close(); } memory.close();
     }
 }

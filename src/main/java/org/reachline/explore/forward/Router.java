@@ -61,6 +61,11 @@ final class Router implements ClockSets.Roots {
     private final int[] arrivedHashes = new int[StateSets.CAPACITY];
     private final BatchReaders readers;
 
+    /** The index by which its own old batches name their sender may now be another owner's. */
+    private final BatchReaders logReaders;
+
+    final SenderLog log;
+
     /** The pieces of other owners' tables that were read from a checkpoint here. */
     private final Deque<TablePiece> foreignPieces = new ArrayDeque<>();
 
@@ -78,6 +83,8 @@ final class Router implements ClockSets.Roots {
         sets = graph.sets();
         arrived = graph.newSources(StateSets.CAPACITY);
         readers = new BatchReaders(sets, words);
+logReaders = new BatchReaders(sets, words);
+log = new SenderLog(memory);
         outbox = new SetOutbox(sets, words, batchBytes, memory);
         handover = new MarkingHandover(graph, store, counting, outbox, batchBytes, memory);
     }
@@ -85,8 +92,7 @@ final class Router implements ClockSets.Roots {
     /** See {@link ShardExchange#assign}. */
     void assign(ShardMap map, int self) {
         owners = new OwnedShards(map, self);
-        readers.clear();
-        outbox.assign(self);
+        forgetLinks(); outbox.assign(self);
         int kindBefore = store.grouping.kind();
         store.grouping.follow(map);
         handover.assign(owners, kindBefore);
@@ -176,8 +182,37 @@ final class Router implements ClockSets.Roots {
         return bits.length == 0 ? 0 : (int) bits[0];
     }
 
+    /** Routes the states of the next batch from its {@link #log} again. */
+    void replay(byte[] batch) {
+        routeAll(logReaders.open(batch));
+    }
+
+    /** No later batch, to it or from it, will refer to an earlier one. */
+    void forgetLinks() {
+        readers.clear();
+        logReaders.clear();
+        outbox.forgetSent();
+    }
+
+    /** Says that a snapshot is about to be taken. */
+    void noteCheckpoint() {
+        outbox.forgetSent();
+        log.noteCheckpoint();
+    }
+
+    /** Says that states are about to be expanded. */
+    void endRepair() {
+        if (log.endRepair()) {
+            outbox.forgetSent();
+            logReaders.clear();
+        }
+    }
+
     private void routeAll(byte[] batch) {
-        BatchReader reader = readers.open(batch);
+        routeAll(readers.open(batch));
+    }
+
+    private void routeAll(BatchReader reader) {
         offers.markings = arrived.markings;
         while (reader.hasMore()) {
             reader.readSome(arrived, arrivedVisited, arrivedLabels);
@@ -239,13 +274,17 @@ final class Router implements ClockSets.Roots {
             outlet.send(owners.soleOwner(piece.group(), piece.shards()), piece.toBatch(store.grouping.kind()));
         }
         handover.drain(outlet);
-        outbox.drain(outlet);
+        outbox.drain(outlet.keepsOrder(), (owner, batch) -> {
+            log.add(owner, batch);
+            outlet.send(owner, batch);
+        });
     }
 
     @Override
     public void update(IntUnaryOperator keep) {
         outbox.update(keep);
         readers.update(keep);
+logReaders.update(keep);
         handover.update(keep);
     }
 

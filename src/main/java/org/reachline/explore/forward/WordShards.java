@@ -55,7 +55,8 @@ final class WordShards implements MemoryShards {
     private final WorkMeter meter = new WorkMeter();
 
     private @Nullable ClockSetShards sets;
-    private long untakenWork;
+    private boolean hasWords = true;
+private long untakenWork;
 
     /** The shards of the latest repair. */
     private BitSet lost = new BitSet();
@@ -143,9 +144,7 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public boolean canResume() {
-        return sets == null;
-    }
+    public boolean canResume() { return hasWords; }
 
     @Override
     public void resume() {
@@ -261,7 +260,7 @@ final class WordShards implements MemoryShards {
     /** Makes a set of each marking's words, once, and then frees those. */
     private ClockSetShards asSets() {
         if (sets == null) {
-            sets = newSets.get();
+            hasWords = false; sets = newSets.get();
             giveAll(sets);
             store.close();
         }

@@ -11,4 +11,12 @@ public interface BackwardShards extends ShardExchange {
     void obey(List<SetOrder> orders);
 
     List<SetOrder.Answer> takeAnswers();
+
+    /**
+     * Takes the place of {@link #close} if it returns true. It has then freed all that it has computed, and the shards that turned backward are as
+     * they were after their count. It may throw for lack of memory, and must then be closed.
+     */
+    default boolean turnForward() {
+        return false;
+    }
 }

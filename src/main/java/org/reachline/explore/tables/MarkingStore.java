@@ -106,6 +106,14 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         IntStream.range(0, ShardFunction.GROUPS).forEach(this::detach);
     }
 
+    /** After that, takes a marking back whose states it still counts. */
+    public void putBack(int[] markings, int at, int group, int visited) {
+        long hash = codec.hash(markings, at);
+        KeyTable table = tableOf(ShardFunction.shardIn(group, hash));
+        table.add(table.find(markings, at, hash), markings, at, visited);
+        size++;
+    }
+
     /** Adds to the pending sets of some markings. */
     public void offer(Offers offers) {
         for (int index = 0; index < offers.size; index++) {

@@ -127,22 +127,32 @@ public final class SetOutbox implements ClockSets.Roots {
 
     /** Writes a few full batches' worth. The owners take turns if not all fits. */
     public void drain(ShardExchange.Outlet outlet) {
+        drain(outlet.keepsOrder(), outlet);
+    }
+
+    /** Does the same. A batch refers to earlier ones only if they arrive {@code inOrder}. */
+    public void drain(boolean inOrder, ShardExchange.Outlet outlet) {
         long leftBytes = (long) BATCHES_PER_DRAIN * batchBytes;
         for (int turn = 0; turn < links.size() && leftBytes > 0; turn++) {
             nextOwner = (nextOwner + 1) % links.size();
             Link link = links.get(nextOwner);
             while (leftBytes > 0 && (link.runs != null || !link.waiting.isEmpty())) {
-                byte[] batch = nextBatch(link, outlet.keepsOrder() ? self : BatchWriter.ALONE);
+                byte[] batch = nextBatch(link, inOrder ? self : BatchWriter.ALONE);
                 leftBytes -= batch.length;
                 outlet.send(nextOwner, batch);
             }
         }
     }
 
+    /** Makes the next batch to each owner refer to no earlier one. */
+    public void forgetSent() {
+        links.forEach(link -> link.writer = null);
+    }
+
     @Override
     public void update(IntUnaryOperator keep) {
+        forgetSent();
         for (Link link : links) {
-            link.writer = null;
             link.waiting.replace(0, keep);
             link.waiting.replace(1, keep);
         }

@@ -131,10 +131,8 @@ final class SearchWorker extends Actor {
     }
 
     private void park() {
-        if (owner != null && owner.hasTablesToKeep()) {
-            parked = owner.park();
-            owner = null;
-        } else if (owner != null) {
+        SurvivingTables tables = owner == null ? null : owner.park();
+        if (tables != null) { parked = tables; owner = null; } else if (owner != null) {
             dropOwner();
         }
     }

@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import org.reachline.platform.failure.NoVerdictException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -58,7 +59,7 @@ final class ShardOwner implements AutoCloseable {
     /** They are {@link Shards} until the states are counted, and may then be {@link BackwardShards}. */
     private ShardExchange shards;
 
-    /** The same shards, for as long as a later attempt could search on with them. */
+    /** The same shards, or those that have turned backward, for as long as a later attempt could search on with them. */
     private @Nullable SurvivingTables surviving;
 
     private @Nullable RoundKeeper rounds;
@@ -183,10 +184,9 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.ListMarkings list -> forward().listWhileCounting(list.mostMarkings(), list.mostBytes());
             case WaveOrder.KeepParts _ -> count.keepParts();
             case WaveOrder.Save save -> save(save, exchange.owners());
+case WaveOrder.Match match -> noteCheckpoint(match.checkpoint(), exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
-                scout.close();
-                surviving = null;
-                shards = owning
+                scout.close(); surviving = owning ? surviving : null; shards = owning
                         ? forward()
                                 .turnBackward(
                                         assignment.map(),
@@ -405,8 +405,10 @@ final class ShardOwner implements AutoCloseable {
             phase = WaveOrder.Phase.HOLD;
             boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards);
             int size = order.owners().size();
-            BatchLinks links = new BatchLinks(size, self, resendBytes(order.owners()));
-            if (surviving != null) {
+            // The letters of a search backwards are of no use to a later attempt, which goes on from the count.
+            boolean forward = shards instanceof Shards;
+            BatchLinks links = new BatchLinks(size, self, forward ? resendBytes(order.owners()) : 0);
+            if (surviving != null && forward) {
                 surviving.beginEpoch(order, links);
             }
             exchange = new BatchExchange(
@@ -477,12 +479,24 @@ final class ShardOwner implements AutoCloseable {
                 && (exchange == null || !session.isAlone(exchange.owners()));
     }
 
-    /** Takes the place of {@link #close}, and gives up its tables. It {@link #hasTablesToKeep}. */
-    SurvivingTables park() {
+    /** Takes the place of {@link #close} if it returns tables, which it then gives up. */
+    @Nullable SurvivingTables park() {
+        if (!hasTablesToKeep() || (shards instanceof BackwardShards backward && !turnsForward(backward))) {
+            return null;
+        }
         scout.close();
         files.close();
-        return requireNonNull(surviving);
+        return surviving;
     }
+
+    private static boolean turnsForward(BackwardShards backward) {
+        try {
+            return backward.turnForward();
+        } catch (NoVerdictException lackOfMemory) {
+            return false;
+        }
+    }
+
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {
@@ -509,10 +523,14 @@ final class ShardOwner implements AutoCloseable {
 
     private void save(WaveOrder.Save order, List<SearchParty> owners) {
         if (owning) {
-            if (surviving != null && !session.isAlone(owners)) {
-                surviving.noteSaved(new CheckpointId(session.attempt(), order.checkpoint()));
-            }
+            noteCheckpoint(new CheckpointId(session.attempt(), order.checkpoint()), owners);
             files.save(order, forward(), owners, threads);
+        }
+    }
+
+    private void noteCheckpoint(CheckpointId checkpoint, List<SearchParty> owners) {
+        if (surviving != null && !session.isAlone(owners)) {
+            surviving.noteSaved(checkpoint);
         }
     }
 

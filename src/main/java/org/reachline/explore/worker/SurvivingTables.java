@@ -94,6 +94,11 @@ final class SurvivingTables implements AutoCloseable {
 
     /** The lost shards have been loaded from a checkpoint, if there is one. */
     void refire(@Nullable CheckpointId restored) {
+        if (restored != null && whole.isEmpty()) {
+            // All its states are from that checkpoint, just as if it had saved them.
+            saved.addFirst(restored);
+            shards.noteCheckpoint();
+        }
         int index = restored == null ? -1 : saved.indexOf(restored);
         shards.refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
     }

@@ -41,6 +41,16 @@ class CheckpointSpacingTest {
         assertThat(savedSeconds(false, 100, _ -> SECOND)).containsExactly(4L, 12L, 36L, 96L);
     }
 
+    @Test
+    void afterARepairTheTimeBeforeTheFaultCountsTowardsTheNext() {
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
+        spacing.recordRepaired(8 * SECOND, 12 * SECOND, 0);
+
+        assertThat(spacing.isDue(false, true, 7 * SECOND)).isFalse();
+        assertThat(spacing.isDue(false, true, 8 * SECOND)).isTrue();
+    }
+
+
     private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();

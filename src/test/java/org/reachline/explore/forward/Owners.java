@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.shard.ShardExchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,16 +22,29 @@ public final class Owners {
     }
 
     public static void deliverAll(List<Shards> owners) {
+        deliverAll(owners, false);
+    }
+
+    /** Batches that arrive {@code inOrder} may refer to earlier ones. */
+    public static void deliverAll(List<Shards> owners, boolean inOrder) {
         List<Runnable> deliveries = new ArrayList<>();
         for (Shards owner : owners) {
             while (owner.hasOutgoing()) {
-                owner.drain((receiver, batch) ->
-                        deliveries.add(() -> owners.get(receiver).absorb(batch)));
+                owner.drain(new ShardExchange.Outlet() {
+                    @Override
+                    public void send(int receiver, byte[] batch) {
+                        deliveries.add(() -> owners.get(receiver).absorb(batch));
+                    }
+
+                    @Override
+                    public boolean keepsOrder() {
+                        return inOrder;
+                    }
+                });
             }
         }
         deliveries.forEach(Runnable::run);
-        if (owners.stream().anyMatch(Shards::hasOutgoing)) {
-            deliverAll(owners);
+        if (owners.stream().anyMatch(Shards::hasOutgoing)) { deliverAll(owners, inOrder);
         }
     }
 

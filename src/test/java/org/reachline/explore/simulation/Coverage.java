@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.platform.transport.Peer;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -78,8 +79,7 @@ final class Coverage {
         STAYED_IN_A_CONE_ON_SEVERAL_NODES,
         REPAIRED,
         REPAIRED_FROM_A_CHECKPOINT,
-        REPAIRED_WITHOUT_AN_UNREAD_FILE,
-        RESENT_BATCHES
+        REPAIRED_WITHOUT_AN_UNREAD_FILE, SAVED_BEFORE_A_MOVE, RESENT_BATCHES
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
@@ -96,14 +96,17 @@ final class Coverage {
     /** The attempts whose owners were told to fire steps again. */
     final Set<Long> refired = new HashSet<>();
 
-    int spilledFiles;
+    /** The attempts whose owners have turned backward. */
+final Set<Long> judging = new HashSet<>();
+
+int spilledFiles;
     private final SearchSimulation world;
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
     private final Set<Long> inRounds = new HashSet<>();
     private final Set<Long> inStretches = new HashSet<>();
     private final Map<Long, Integer> turns = new HashMap<>();
-    private final Set<Long> judging = new HashSet<>();
+    
     private final Map<Long, WaveOrder.Assign> assignments = new HashMap<>();
 
     boolean hadFreeOwners;
@@ -116,6 +119,11 @@ final class Coverage {
         if (happened) {
             reached.add(feature);
         }
+    }
+
+    /** Returns the nodes that own shards in an attempt, unless no other node has been told of its owners. */
+    List<Peer> ownersIn(long attempt) {
+        return assignments.containsKey(attempt) ? SearchParty.nodesOf(assignments.get(attempt).owners()) : List.of();
     }
 
     /** Sees the messages between nodes. */
@@ -151,7 +159,7 @@ final class Coverage {
         }
     }
 
-    private void seeRepair(long attempt, WaveOrder order) {
+    private void seeRepair(long attempt, WaveOrder order) { note(Feature.SAVED_BEFORE_A_MOVE, order instanceof WaveOrder.Match);
         if (order instanceof WaveOrder.Flush flush) {
             note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0));
         } else if (order instanceof WaveOrder.Repair repair) {

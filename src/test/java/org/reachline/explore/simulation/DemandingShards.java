@@ -14,12 +14,13 @@ import org.reachline.platform.memory.MemoryPool;
 /** Tables that make a small model run out of memory in the middle of any work, as a large one would. */
 final class DemandingShards extends AbstractInvocationHandler {
     private final MemoryAccount memory;
-    private ShardExchange real;
+    private final MemoryShards forward;
+private ShardExchange real;
     private long bytesPerState;
     private boolean owning;
 
     private DemandingShards(MemoryShards real, MemoryPool pool, long bytesPerState) {
-        this.real = real;
+        this.real = real; forward = real;
         memory = new MemoryAccount(pool);
         this.bytesPerState = bytesPerState;
     }
@@ -32,7 +33,7 @@ final class DemandingShards extends AbstractInvocationHandler {
     protected Object handleInvocation(Object proxy, Method method, Object[] arguments) throws Throwable {
         Object result;
         try {
-            result = method.invoke(real, arguments);
+            result = method.invoke(method.getName().equals("canResume") ? forward : real, arguments);
         } catch (InvocationTargetException e) {
             throw e.getCause();
         }
@@ -48,6 +49,12 @@ final class DemandingShards extends AbstractInvocationHandler {
                 // The moves between the markings take about as much as their sets.
                 bytesPerState *= 2;
                 result = Reflection.newProxy(BackwardShards.class, this);
+            }
+            case "turnForward" -> {
+                if ((boolean) result) {
+                    real = forward;
+                    bytesPerState /= 2;
+                }
             }
             case "memoryBytes" -> result = (long) result + memory.heldBytes();
             case "close" -> memory.close();

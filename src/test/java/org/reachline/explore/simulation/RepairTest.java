@@ -1,5 +1,6 @@
 package org.reachline.explore.simulation;
 
+import org.reachline.testing.RandomClaims;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -234,6 +235,29 @@ class RepairTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "ZONES", "WORDS"})
+    void aSearchThatHasLostANodeSavesBeforeItMovesAndMayThenLoseAnother(Kind kind) {
+        Set<Coverage.Feature> reached = new HashSet<>();
+        assertMostResume(seed -> {
+            Search search = new Search(kind, seed);
+            search.runToPart(0.2);
+            search.lose();
+            search.goOn();
+            search.world.peers.stream().filter(peer -> !search.group.contains(peer)).toList().forEach(search.group::add);
+            search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+            search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+            if (search.runUntil(() -> search.world.coverage.reached.contains(Coverage.Feature.SAVED_BEFORE_A_MOVE)) && search.runFor(3_000)) {
+                search.lose();
+                search.goOn();
+            }
+            boolean resumed = search.finish();
+            reached.addAll(search.world.coverage.reached);
+            return resumed;
+        });
+        assertThat(reached).contains(Coverage.Feature.SAVED_BEFORE_A_MOVE, Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
+    }
+
     /** The faults fall into every phase, also into moves, checkpoints and the count. A paused node comes back with stale tables. */
     @ParameterizedTest
     @EnumSource
@@ -355,23 +379,50 @@ class RepairTest {
         assertThat(reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
     }
 
+    /** With the two further seeds, the node that leaves may be the only owner. */
     @ParameterizedTest
     @EnumSource
     void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
-        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+        for (long seed : LongStream.concat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 2), LongStream.of(7001, 7003)).toArray()) {
             Search search = new Search(kind, seed);
             search.runToPart(0.4);
             search.attempt.suspend();
+            boolean anOwnerStays = true;
             if (search.runUntil(() -> false)) {
                 search.group.removeFirst();
+                anOwnerStays = search.world.coverage.ownersIn(1).stream().anyMatch(search.group::contains);
                 search.goOn();
             }
             // Packed states are loaded all together, and the checkpoint has more of them.
-            assertThat(search.finish() || kind.isPacked() || search.attempts == 1)
+            assertThat(search.finish() || kind.isPacked() || search.attempts == 1 || !anOwnerStays)
                     .as("seed %d", seed)
                     .isTrue();
         }
     }
+
+    /** With even seeds there is no checkpoint, so that only the tables can save it any work. */
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "FREE_SETS", "ZONES"})
+    void nodesMayBeLostWhilePropertiesAreJudged(Kind kind) {
+        assertMostResume(seed -> {
+            Task judged = RandomClaims.task(Search.taskOf(kind, seed).model(), seed);
+            Search search = new Search(
+                    kind,
+                    seed,
+                    seed % 2 == 0 ? Duration.ofDays(1) : Duration.ofSeconds(1),
+                    new Task(judged.model(), judged.entries(), false, judged.claims().subList(0, 3)));
+            for (int fault = 0;
+                    fault < 3
+                            && search.runUntil(() -> search.world.coverage.judging.contains(search.attempts))
+                            && search.runFor(5_000);
+                    fault++) {
+                search.lose();
+                search.goOn();
+            }
+            return search.finish();
+        });
+    }
+
 
     /** After a fault, a search saves once more before it counts. */
     @ParameterizedTest

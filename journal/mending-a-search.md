@@ -122,3 +122,7 @@ The old case is therefore back beside it, with its seed, faults and limit, as a 
 
 `SimulationTest` at first required resent batches in 2% of its runs. That floor gave way to one in `RepairTest`, which loses batches on purpose. A model that wrote neither counted: 11 of the 1,200 random runs resend, and 26 of the 48 deliberate ones, at least two of each kind.
 So the path is run as often as was asked. But **the move was not as strict,** since nothing held it beside the other random faults any more. `SimulationTest` again requires 5 such runs, which is half of what is seen, as for its other floors.
+
+## On separate machines
+
+The question for them: does a long search end within 1.5 times its calm time where copies cross real links, a killed node's files are on a disk of its own, and no other work shares the cores?

@@ -38,11 +38,10 @@ final class SilenceAllowance {
      */
     long millis(boolean standsStill, long heldBytes, int quietNodes, int nodes) {
         if (standsStill) {
-            return Math.min(LONGEST_STANDSTILL_MILLIS, LONGEST_MILLIS + (MILLIS_PER_GIB_HELD * (heldBytes >> 20) >> 10));
+            return Math.min(
+                    LONGEST_STANDSTILL_MILLIS, LONGEST_MILLIS + (MILLIS_PER_GIB_HELD * (heldBytes >> 20) >> 10));
         }
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
-        return massSilence
-                ? LONGEST_MILLIS
-                : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
+        return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
     }
 }

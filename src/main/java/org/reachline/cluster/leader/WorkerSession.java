@@ -20,9 +20,8 @@ final class WorkerSession {
     private Sender sender;
     private long heardMillis;
 
-/** The memory that the work on its node held when it last spoke. */
-long heldBytes;
-
+    /** The memory that the work on its node held when it last spoke. */
+    long heldBytes;
 
     /** Whether its port is open, as asked once in its present silence. */
     private Optional<CompletableFuture<Boolean>> listening = Optional.empty();

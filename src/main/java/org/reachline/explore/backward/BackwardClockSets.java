@@ -19,11 +19,11 @@ public final class BackwardClockSets extends CountedShards {
     private final WorkLimits portions;
     private final BatchPost post;
     private final SetOwner owner;
-private final MarkingStore store;
-private final OwnMarkings own;
+    private final MarkingStore store;
+    private final OwnMarkings own;
 
-/** Has all that it holds beside the sets. */
-private final MemoryAccount memory;
+    /** Has all that it holds beside the sets. */
+    private final MemoryAccount memory;
 
     /** It takes over the markings of the counted shards, and leaves their store empty. The account is for it alone, and is closed with those shards. */
     public BackwardClockSets(
@@ -38,7 +38,9 @@ private final MemoryAccount memory;
             WorkLimits portions) {
         super(counted, new BatchStore(spillFiles, _ -> {}));
         this.portions = portions;
-        this.store = store; this.memory = memory; sets = graph.sets();
+        this.store = store;
+        this.memory = memory;
+        sets = graph.sets();
         Columns columns = new Columns(sets.store(), memory, files);
         own = new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), OwnMarkings.Filter.ALL, columns);
         store.freeTables();
@@ -106,7 +108,8 @@ private final MemoryAccount memory;
 
     @Override
     public long pendingMarkings() {
-        return owner.pendingCount(); }
+        return owner.pendingCount();
+    }
 
     @Override
     public long memoryBytes() {
@@ -120,6 +123,4 @@ private final MemoryAccount memory;
         files.close();
         return true;
     }
-
-    
 }

@@ -65,7 +65,8 @@ final class CheckpointChooser {
                 .findFirst()
                 .ifPresentOrElse(pointer -> read(pointer, then), () -> {
                     noteBasis("nothing");
-                    then.accept(Manifest.empty(firstEncoding.orElseGet(() -> session.space().chooseEncoding())));
+                    then.accept(Manifest.empty(
+                            firstEncoding.orElseGet(() -> session.space().chooseEncoding())));
                 });
     }
 

@@ -48,8 +48,6 @@ final class CheckpointSpacing {
     private boolean ebbing;
     private boolean repaired;
 
-
-
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
@@ -85,11 +83,10 @@ final class CheckpointSpacing {
         return repaired;
     }
 
-
-
     /** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
-        savedNanos = nowNanos;  widestFrontier = 0;
+        savedNanos = nowNanos;
+        widestFrontier = 0;
         earlierCostNanos = costNanos;
         costNanos = heldNanos;
     }
@@ -117,7 +114,8 @@ final class CheckpointSpacing {
 
     /** Returns the interval at which checkpoints cost as much as the work that faults undo. Their sum is then least. */
     private long youngsIntervalNanos(long nowNanos) {
-        return (long) Math.sqrt(2.0 * costNanos * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos) / PART_REDONE);
+        return (long)
+                Math.sqrt(2.0 * costNanos * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos) / PART_REDONE);
     }
 
     private boolean isDueAfterFault(long intervalNanos, long nowNanos) {

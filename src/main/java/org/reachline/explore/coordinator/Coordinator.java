@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.slf4j.LoggerFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +35,7 @@ import org.reachline.model.task.WaitingClaims;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Leads one attempt. It goes on with the tables of the {@link SurvivingOwners} of a fault, or starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
@@ -415,7 +415,8 @@ public final class Coordinator extends Actor {
         failure.sightings().forEach(ledger::add);
         session.space().lastResort(ledger.encoding()).ifPresent(spill::fallBackOn);
         if (failure.sender() != SearchParty.COORDINATOR && goesOnAfter(limit)) {
-            LoggerFactory.getLogger(Coordinator.class).debug("going back to the checkpoint for more room: {}", limit.getMessage());
+            LoggerFactory.getLogger(Coordinator.class)
+                    .debug("going back to the checkpoint for more room: {}", limit.getMessage());
             restartWith(() -> checkpoints.onceRoomIsMade(() -> recovery.findNewest(starts::startFrom)));
             return;
         }

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.ObjLongConsumer;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
@@ -121,7 +121,8 @@ final class SearchController {
         new SearchRepair(session, parts, poller, plan, balancer.current()).start(last -> {
             long repairNanos = session.nanoTime() - sinceNanos;
             spacing.recordRepaired(repairNanos, plan.unsavedNanos(), session.nanoTime());
-            // The new owners are busy catching up, which says nothing of the balance. A move would also take about as long again.
+            // The new owners are busy catching up, which says nothing of the balance. A move would also take about as
+            // long again.
             balancer.adopt(last, repairNanos, parts.ledger().busyNanos());
             search();
         });
@@ -130,8 +131,6 @@ final class SearchController {
     private WaveOrder.Assign withPast(WaveOrder.Assign assignment) {
         return assignment.after(parts.ledger().past(parts.roster().start()));
     }
-
-    
 
     /** The parts are as good as a checkpoint, so none is saved. */
     private void load(GraphManifest graph) {
@@ -154,9 +153,12 @@ final class SearchController {
                     .ifPresent(saved ->
                             parts.ledger().noteContained(saved.pointer().id()));
             balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-            spacing.recordRestored(session.nanoTime()); search(); }); }
+            spacing.recordRestored(session.nanoTime());
+            search();
+        });
+    }
 
- private void search() {
+    private void search() {
         phase = Progress.Phase.SEARCHING;
         poller.poll(WaveOrder.Phase.EXPAND, status -> {
             if (options.failFast()
@@ -323,10 +325,15 @@ final class SearchController {
             move(assignment, this::search);
             return;
         }
-        beginSaving(false, (checkpoint, heldNanos) -> poller.settle(_ -> {
-            recordSaved(session.nanoTime() - heldNanos);
-            move(assignment, () -> parts.waves().send(assignment.owners(), new WaveOrder.Match(checkpoint), _ -> search()));
-        }));
+        beginSaving(
+                false,
+                (checkpoint, heldNanos) -> poller.settle(_ -> {
+                    recordSaved(session.nanoTime() - heldNanos);
+                    move(
+                            assignment,
+                            () -> parts.waves()
+                                    .send(assignment.owners(), new WaveOrder.Match(checkpoint), _ -> search()));
+                }));
     }
 
     private void move(WaveOrder.Assign assignment, Runnable then) {
@@ -339,7 +346,8 @@ final class SearchController {
                             parts.roster().ready(),
                             withPast(assignment),
                             _ -> poller.settle(after -> {
-                                moving = false;  checkState(
+                                moving = false;
+                                checkState(
                                         Arrays.equals(before.states(), after.states()), "states were lost in a move");
                                 balancer.adopt(
                                         assignment,
@@ -388,7 +396,11 @@ final class SearchController {
             savedAsWanted = saveWanted;
             List<SearchParty> owners = balancer.current().owners();
             Manifest manifest = parts.ledger()
-                    .cut(parts.spill().spilling() ? new byte[0] : balancer.current().map().function(), handingOver);
+                    .cut(
+                            parts.spill().spilling()
+                                    ? new byte[0]
+                                    : balancer.current().map().function(),
+                            handingOver);
             parts.ledger().expectWriters(owners.size());
             WaveOrder.Save order = parts.checkpoints().begin(manifest, balancer.current());
             CheckpointId checkpoint = new CheckpointId(session.attempt(), order.checkpoint());
@@ -396,7 +408,6 @@ final class SearchController {
             parts.waves().send(owners, order, _ -> then.accept(checkpoint, heldNanos));
         });
     }
-
 
     /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */
     private void searchWhileWriting(long orderingNanos) {

@@ -1,7 +1,7 @@
 package org.reachline.explore.forward;
 
-import java.util.ArrayDeque;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
@@ -92,7 +92,7 @@ final class ClockSetShards implements MemoryShards {
     private @Nullable Deque<TableStretch> uncounted;
     private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
-private @Nullable MemoryAccount backwardMemory;
+    private @Nullable MemoryAccount backwardMemory;
 
     private BitSet owned = new BitSet();
 
@@ -226,7 +226,9 @@ private @Nullable MemoryAccount backwardMemory;
     }
 
     @Override
-    public void resume() { refiring = null; unreplayed.clear();
+    public void resume() {
+        refiring = null;
+        unreplayed.clear();
         threads = 1;
         team.resize(1);
         if (uncounted != null) {
@@ -242,7 +244,8 @@ private @Nullable MemoryAccount backwardMemory;
 
     @Override
     public void beginRepair(BitSet lostShards) {
-        lost = lostShards; router.log.beginRepair();
+        lost = lostShards;
+        router.log.beginRepair();
 
         // The sums of a group may have arrived without its markings.
         lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
@@ -258,12 +261,15 @@ private @Nullable MemoryAccount backwardMemory;
     public void refire(int checkpointsBack) {
         Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
         unreplayed = logged.orElseGet(ArrayDeque::new);
-        refiring = lost.isEmpty() || logged.isPresent() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack);
+        refiring = lost.isEmpty() || logged.isPresent()
+                ? null
+                : new SetRefiring(store, expander, router, lost, checkpointsBack);
     }
 
     @Override
     public void noteCheckpoint() {
-        store.changes.noteCheckpoint(store.size()); router.noteCheckpoint();
+        store.changes.noteCheckpoint(store.size());
+        router.noteCheckpoint();
     }
 
     @Override
@@ -297,7 +303,8 @@ private @Nullable MemoryAccount backwardMemory;
     }
 
     @Override
-    public boolean expand() { router.endRepair();
+    public boolean expand() {
+        router.endRepair();
         // By now all the markings that were moved or restored have arrived.
         unsown.forEach(this::sow);
         unsown = List.of();
@@ -535,6 +542,10 @@ private @Nullable MemoryAccount backwardMemory;
         if (lister != null) {
             lister.close();
         }
-        team.close(); if (backwardMemory != null) { backwardMemory.close(); } memory.close();
+        team.close();
+        if (backwardMemory != null) {
+            backwardMemory.close();
+        }
+        memory.close();
     }
 }

@@ -83,8 +83,8 @@ final class Router implements ClockSets.Roots {
         sets = graph.sets();
         arrived = graph.newSources(StateSets.CAPACITY);
         readers = new BatchReaders(sets, words);
-logReaders = new BatchReaders(sets, words);
-log = new SenderLog(memory);
+        logReaders = new BatchReaders(sets, words);
+        log = new SenderLog(memory);
         outbox = new SetOutbox(sets, words, batchBytes, memory);
         handover = new MarkingHandover(graph, store, counting, outbox, batchBytes, memory);
     }
@@ -92,7 +92,8 @@ log = new SenderLog(memory);
     /** See {@link ShardExchange#assign}. */
     void assign(ShardMap map, int self) {
         owners = new OwnedShards(map, self);
-        forgetLinks(); outbox.assign(self);
+        forgetLinks();
+        outbox.assign(self);
         int kindBefore = store.grouping.kind();
         store.grouping.follow(map);
         handover.assign(owners, kindBefore);
@@ -284,7 +285,7 @@ log = new SenderLog(memory);
     public void update(IntUnaryOperator keep) {
         outbox.update(keep);
         readers.update(keep);
-logReaders.update(keep);
+        logReaders.update(keep);
         handover.update(keep);
     }
 

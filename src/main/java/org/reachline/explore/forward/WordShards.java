@@ -56,7 +56,7 @@ final class WordShards implements MemoryShards {
 
     private @Nullable ClockSetShards sets;
     private boolean hasWords = true;
-private long untakenWork;
+    private long untakenWork;
 
     /** The shards of the latest repair. */
     private BitSet lost = new BitSet();
@@ -144,7 +144,9 @@ private long untakenWork;
     }
 
     @Override
-    public boolean canResume() { return hasWords; }
+    public boolean canResume() {
+        return hasWords;
+    }
 
     @Override
     public void resume() {
@@ -260,7 +262,8 @@ private long untakenWork;
     /** Makes a set of each marking's words, once, and then frees those. */
     private ClockSetShards asSets() {
         if (sets == null) {
-            hasWords = false; sets = newSets.get();
+            hasWords = false;
+            sets = newSets.get();
             giveAll(sets);
             store.close();
         }

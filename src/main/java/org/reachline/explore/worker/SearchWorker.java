@@ -132,7 +132,10 @@ final class SearchWorker extends Actor {
 
     private void park() {
         SurvivingTables tables = owner == null ? null : owner.park();
-        if (tables != null) { parked = tables; owner = null; } else if (owner != null) {
+        if (tables != null) {
+            parked = tables;
+            owner = null;
+        } else if (owner != null) {
             dropOwner();
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.explore.worker;
 
-import org.reachline.platform.failure.NoVerdictException;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +28,7 @@ import org.reachline.explore.shard.ShardSnapshots;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.part.GraphManifest;
@@ -184,9 +184,11 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.ListMarkings list -> forward().listWhileCounting(list.mostMarkings(), list.mostBytes());
             case WaveOrder.KeepParts _ -> count.keepParts();
             case WaveOrder.Save save -> save(save, exchange.owners());
-case WaveOrder.Match match -> noteCheckpoint(match.checkpoint(), exchange.owners());
+            case WaveOrder.Match match -> noteCheckpoint(match.checkpoint(), exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
-                scout.close(); surviving = owning ? surviving : null; shards = owning
+                scout.close();
+                surviving = owning ? surviving : null;
+                shards = owning
                         ? forward()
                                 .turnBackward(
                                         assignment.map(),
@@ -480,7 +482,8 @@ case WaveOrder.Match match -> noteCheckpoint(match.checkpoint(), exchange.owners
     }
 
     /** Takes the place of {@link #close} if it returns tables, which it then gives up. */
-    @Nullable SurvivingTables park() {
+    @Nullable
+    SurvivingTables park() {
         if (!hasTablesToKeep() || (shards instanceof BackwardShards backward && !turnsForward(backward))) {
             return null;
         }
@@ -496,7 +499,6 @@ case WaveOrder.Match match -> noteCheckpoint(match.checkpoint(), exchange.owners
             return false;
         }
     }
-
 
     /** Most orders on a small graph are done at once, and answered by the same wave. */
     private void take(List<SetOrder> orders) {

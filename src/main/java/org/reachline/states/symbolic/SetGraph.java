@@ -104,10 +104,13 @@ public final class SetGraph {
         return new Moves(codec, shared.switches(), memory);
     }
 
-    public MovePreimages newPreimages() { return newPreimages(memory); }
+    public MovePreimages newPreimages() {
+        return newPreimages(memory);
+    }
 
-/** Does the same, and charges their memo to another account. */
-public MovePreimages newPreimages(MemoryAccount own) { return new MovePreimages(sets, effects, shared.shapes(), own);
+    /** Does the same, and charges their memo to another account. */
+    public MovePreimages newPreimages(MemoryAccount own) {
+        return new MovePreimages(sets, effects, shared.shapes(), own);
     }
 
     /** Gives a configuration's declared state. */

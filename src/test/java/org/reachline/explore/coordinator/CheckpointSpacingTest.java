@@ -50,7 +50,6 @@ class CheckpointSpacingTest {
         assertThat(spacing.isDue(false, true, 8 * SECOND)).isTrue();
     }
 
-
     private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> afterFault, 0);
         List<Long> saved = new ArrayList<>();

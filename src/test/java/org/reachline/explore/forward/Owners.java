@@ -1,9 +1,9 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.ShardExchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.reachline.explore.shard.ShardExchange;
 import org.reachline.explore.shard.Shards;
 import org.reachline.states.graph.Tally;
 
@@ -44,7 +44,8 @@ public final class Owners {
             }
         }
         deliveries.forEach(Runnable::run);
-        if (owners.stream().anyMatch(Shards::hasOutgoing)) { deliverAll(owners, inOrder);
+        if (owners.stream().anyMatch(Shards::hasOutgoing)) {
+            deliverAll(owners, inOrder);
         }
     }
 

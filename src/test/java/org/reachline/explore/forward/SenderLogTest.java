@@ -84,7 +84,11 @@ class SenderLogTest {
         }
 
         assertThat(Owners.tally(group.owners)
-                        .toShare(LOOP.model().configurations().getFirst().transitions().size()))
+                        .toShare(LOOP.model()
+                                .configurations()
+                                .getFirst()
+                                .transitions()
+                                .size()))
                 .isEqualTo(EXPECTED);
     }
 

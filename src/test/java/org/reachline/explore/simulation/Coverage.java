@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.platform.transport.Peer;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -26,6 +25,7 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.tables.BatchKinds;
+import org.reachline.platform.transport.Peer;
 import org.reachline.property.SetOperation;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
@@ -79,7 +79,9 @@ final class Coverage {
         STAYED_IN_A_CONE_ON_SEVERAL_NODES,
         REPAIRED,
         REPAIRED_FROM_A_CHECKPOINT,
-        REPAIRED_WITHOUT_AN_UNREAD_FILE, SAVED_BEFORE_A_MOVE, RESENT_BATCHES
+        REPAIRED_WITHOUT_AN_UNREAD_FILE,
+        SAVED_BEFORE_A_MOVE,
+        RESENT_BATCHES
     }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
@@ -97,16 +99,16 @@ final class Coverage {
     final Set<Long> refired = new HashSet<>();
 
     /** The attempts whose owners have turned backward. */
-final Set<Long> judging = new HashSet<>();
+    final Set<Long> judging = new HashSet<>();
 
-int spilledFiles;
+    int spilledFiles;
     private final SearchSimulation world;
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
     private final Set<Long> inRounds = new HashSet<>();
     private final Set<Long> inStretches = new HashSet<>();
     private final Map<Long, Integer> turns = new HashMap<>();
-    
+
     private final Map<Long, WaveOrder.Assign> assignments = new HashMap<>();
 
     boolean hadFreeOwners;
@@ -123,7 +125,9 @@ int spilledFiles;
 
     /** Returns the nodes that own shards in an attempt, unless no other node has been told of its owners. */
     List<Peer> ownersIn(long attempt) {
-        return assignments.containsKey(attempt) ? SearchParty.nodesOf(assignments.get(attempt).owners()) : List.of();
+        return assignments.containsKey(attempt)
+                ? SearchParty.nodesOf(assignments.get(attempt).owners())
+                : List.of();
     }
 
     /** Sees the messages between nodes. */
@@ -159,7 +163,8 @@ int spilledFiles;
         }
     }
 
-    private void seeRepair(long attempt, WaveOrder order) { note(Feature.SAVED_BEFORE_A_MOVE, order instanceof WaveOrder.Match);
+    private void seeRepair(long attempt, WaveOrder order) {
+        note(Feature.SAVED_BEFORE_A_MOVE, order instanceof WaveOrder.Match);
         if (order instanceof WaveOrder.Flush flush) {
             note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0));
         } else if (order instanceof WaveOrder.Repair repair) {

@@ -15,12 +15,13 @@ import org.reachline.platform.memory.MemoryPool;
 final class DemandingShards extends AbstractInvocationHandler {
     private final MemoryAccount memory;
     private final MemoryShards forward;
-private ShardExchange real;
+    private ShardExchange real;
     private long bytesPerState;
     private boolean owning;
 
     private DemandingShards(MemoryShards real, MemoryPool pool, long bytesPerState) {
-        this.real = real; forward = real;
+        this.real = real;
+        forward = real;
         memory = new MemoryAccount(pool);
         this.bytesPerState = bytesPerState;
     }

@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.testing.RandomClaims;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -39,6 +38,7 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomClaims;
 
 /**
  * Searches that lose nodes, and go on with the tables of the others. {@code -Drepair.first=SEED -Drepair.seeds=N} replays a failure, or tries
@@ -244,10 +244,16 @@ class RepairTest {
             search.runToPart(0.2);
             search.lose();
             search.goOn();
-            search.world.peers.stream().filter(peer -> !search.group.contains(peer)).toList().forEach(search.group::add);
+            search.world.peers.stream()
+                    .filter(peer -> !search.group.contains(peer))
+                    .toList()
+                    .forEach(search.group::add);
             search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
-            search.attempt.resize(search.group.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
-            if (search.runUntil(() -> search.world.coverage.reached.contains(Coverage.Feature.SAVED_BEFORE_A_MOVE)) && search.runFor(3_000)) {
+            search.attempt.resize(search.group.stream()
+                    .map(peer -> new Assignment.Member(peer, 1))
+                    .toList());
+            if (search.runUntil(() -> search.world.coverage.reached.contains(Coverage.Feature.SAVED_BEFORE_A_MOVE))
+                    && search.runFor(3_000)) {
                 search.lose();
                 search.goOn();
             }
@@ -383,7 +389,9 @@ class RepairTest {
     @ParameterizedTest
     @EnumSource
     void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
-        for (long seed : LongStream.concat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 2), LongStream.of(7001, 7003)).toArray()) {
+        for (long seed : LongStream.concat(
+                        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 2), LongStream.of(7001, 7003))
+                .toArray()) {
             Search search = new Search(kind, seed);
             search.runToPart(0.4);
             search.attempt.suspend();
@@ -410,7 +418,11 @@ class RepairTest {
                     kind,
                     seed,
                     seed % 2 == 0 ? Duration.ofDays(1) : Duration.ofSeconds(1),
-                    new Task(judged.model(), judged.entries(), false, judged.claims().subList(0, 3)));
+                    new Task(
+                            judged.model(),
+                            judged.entries(),
+                            false,
+                            judged.claims().subList(0, 3)));
             for (int fault = 0;
                     fault < 3
                             && search.runUntil(() -> search.world.coverage.judging.contains(search.attempts))
@@ -422,7 +434,6 @@ class RepairTest {
             return search.finish();
         });
     }
-
 
     /** After a fault, a search saves once more before it counts. */
     @ParameterizedTest

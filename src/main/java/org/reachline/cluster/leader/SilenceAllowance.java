@@ -39,7 +39,8 @@ final class SilenceAllowance {
     long millis(boolean standsStill, long heldBytes, int quietNodes, int nodes) {
         if (standsStill) {
             return Math.min(
-                    LONGEST_STANDSTILL_MILLIS, LONGEST_MILLIS + (MILLIS_PER_GIB_HELD * (heldBytes >> 20) >> 10));
+                    LONGEST_STANDSTILL_MILLIS,
+                    LONGEST_MILLIS + (long) (MILLIS_PER_GIB_HELD * ((double) heldBytes / (1 << 30))));
         }
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
         return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);

@@ -83,6 +83,11 @@ final class CheckpointSpacing {
         return repaired;
     }
 
+    /** Whether such a checkpoint would come so soon after the last that a move which can wait should. */
+    boolean defersMove(long nowNanos) {
+        return repaired && 2 * sinceSavedNanos(nowNanos) < youngsIntervalNanos(nowNanos);
+    }
+
     /** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
         savedNanos = nowNanos;

@@ -1,9 +1,12 @@
 package org.reachline.explore.coordinator;
 
+import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleFunction;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.SearchParty;
@@ -19,6 +22,11 @@ import org.reachline.explore.shard.StateSpace;
  * @param patience for that checkpoint's files
  */
 record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpoint, ReaderPatience patience) {
+    /** The part of an owner that has worked for longer takes many seconds to load and to catch up. */
+    private static final long LEAST_NANOS_IF_HEAVY = TimeUnit.SECONDS.toNanos(40);
+
+    private static final int BISECTIONS = 30;
+
     /**
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
      * not waited for, since the survivors can do without them.
@@ -60,30 +68,67 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
                 .toList();
     }
 
+    /** Returns how many owners should take part, if there are workers for them. */
+    int mostOwners() {
+        return isHeavy() && !survivors.lost().isEmpty() ? Integer.MAX_VALUE : survivors.formerOwners();
+    }
+
     /**
-     * Deals the lost shards to the survivors and the other owners. To find their states again is the work of a whole search, which all must share. To
-     * load them is not, so workers that take the place of the lost ones get them all, and no move need follow.
+     * Deals the lost shards to the survivors and the other owners. To find their states again is the work of a whole search, which all share
+     * alike. Shards that are loaded go to the owners that have least, so that no move need follow. But all wait for the one that loads most, so
+     * none takes more than half of a heavy owner's part. See {@code journal/mending-a-search.md}.
      */
     ShardMap deal(StateSpace space, List<SearchParty> owners) {
-        List<SearchParty> newcomers = owners.subList(survivors.workers().size(), owners.size());
-
         Manifest kept = survivors.asCheckpoint();
         Division division = space.under(kept.encoding())
                 .divideByWeight(
                         checkpoint.map(saved -> saved.manifest().weights()).orElse(List.of()))
                 .orElseGet(() -> Division.even(kept.shardFunction()));
-        return survivors.deal(owners, replacesLostOwners(owners) ? newcomers : owners, division);
+        double lost = survivors.lost().stream()
+                .mapToDouble(shard -> division.shares()[shard])
+                .sum();
+        int lostOwners =
+                Math.max(1, survivors.formerOwners() - survivors.workers().size());
+        boolean replaced = owners.size() >= survivors.workers().size() + lostOwners;
+        double[] parts = new double[owners.size()];
+        if (checkpoint.isPresent() && isHeavy()) {
+            parts = fillLowest(
+                    survivors.sharesOf(owners, division), lost, Math.max(lost / lostOwners / 2, lost / parts.length));
+        } else {
+            Arrays.fill(
+                    parts,
+                    checkpoint.isPresent() && replaced ? survivors.workers().size() : 0,
+                    parts.length,
+                    1);
+        }
+        return survivors.deal(owners, parts, division);
+    }
+
+    private boolean isHeavy() {
+        return survivors.asCheckpoint().busyNanos() / survivors.formerOwners() > LEAST_NANOS_IF_HEAVY;
+    }
+
+    /** Returns how much each of some loads gains, if the lowest are raised alike by a total, and none by more than some. */
+    private static double[] fillLowest(double[] loads, double total, double most) {
+        DoubleFunction<double[]> gainsUpTo = level -> Arrays.stream(loads)
+                .map(load -> Math.clamp(level - load, 0, most))
+                .toArray();
+        double low = 0;
+        double high = Doubles.max(loads) + total;
+        for (int step = 0; step < BISECTIONS; step++) {
+            double middle = (low + high) / 2;
+            if (Arrays.stream(gainsUpTo.apply(middle)).sum() < total) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return gainsUpTo.apply(high);
     }
 
     /** Returns for how long an owner had worked since the checkpoint, on average. */
     long unsavedNanos() {
         long savedNanos = checkpoint.map(saved -> saved.manifest().busyNanos()).orElse(0L);
         return Math.max(0, survivors.asCheckpoint().busyNanos() - savedNanos) / survivors.formerOwners();
-    }
-
-    private boolean replacesLostOwners(List<SearchParty> owners) {
-        return checkpoint.isPresent()
-                && owners.size() > survivors.workers().size()
-                && owners.size() >= survivors.formerOwners();
     }
 }

@@ -267,11 +267,21 @@ final class SearchController {
             return;
         }
         List<SearchParty> wanted = balancer.choose(available, spread);
-        if (!wanted.isEmpty() && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
+        if (!wanted.isEmpty()
+                && !awaitsCheckpoint(wanted)
+                && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
             survey(wanted);
         } else {
             poller.afterPause(this::search);
         }
+    }
+
+    /** Whether a move to some owners should wait, so that the checkpoint before it takes the place of a regular one. */
+    private boolean awaitsCheckpoint(List<SearchParty> wanted) {
+        return spacing.isDueBeforeMove()
+                && (parts.checkpoints().busy() || spacing.defersMove(session.nanoTime()))
+                && !balancer.needsAllMembers()
+                && new HashSet<>(wanted).containsAll(balancer.current().owners());
     }
 
     /** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */

@@ -127,7 +127,7 @@ final class SearchStarts {
         parts.roster()
                 .enlist(
                         parts.handle().members(),
-                        options.spread() > 0 ? Integer.MAX_VALUE : survivors.formerOwners(),
+                        options.spread() > 0 ? Integer.MAX_VALUE : plan.mostOwners(),
                         () -> newController(
                                         manifest,
                                         plan.deal(

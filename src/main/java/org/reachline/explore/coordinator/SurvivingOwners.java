@@ -132,36 +132,50 @@ final class SurvivingOwners {
                 .anyMatch(one -> one.epoch() == epoch && one.past().contained().contains(checkpoint));
     }
 
+    /** Returns the share that each of some owners has kept. They are the survivors and others. */
+    double[] sharesOf(List<SearchParty> owners, Division division) {
+        double[] shares = new double[owners.size()];
+        for (int survivor = 0; survivor < tables.size(); survivor++) {
+            shares[owners.indexOf(workers.get(survivor))] = shardsOf(tables.get(survivor)).stream()
+                    .mapToDouble(shard -> division.shares()[shard])
+                    .sum();
+        }
+        return shares;
+    }
+
     /**
-     * Leaves each survivor its shards, and gives the takers equal shares of the lost ones. Each gets a run of neighbours, as
+     * Leaves each survivor its shards, and divides the lost ones in proportion to some parts. Each owner gets a run of neighbours, as
      * {@link org.reachline.explore.shard.Stretches} need.
      *
-     * @param owners the survivors and the takers
+     * @param owners the survivors and others
      */
-    ShardMap deal(List<SearchParty> owners, List<SearchParty> takers, Division division) {
+    ShardMap deal(List<SearchParty> owners, double[] parts, Division division) {
         short[] dealt = new short[ShardMap.SHARDS];
         for (int survivor = 0; survivor < tables.size(); survivor++) {
             short owner = (short) owners.indexOf(workers.get(survivor));
             shardsOf(tables.get(survivor)).stream().forEach(shard -> dealt[shard] = owner);
         }
         BitSet lost = lost();
-        double total =
-                lost.stream().mapToDouble(shard -> division.shares()[shard]).sum();
-        double given = 0;
+        double sharePerPart =
+                lost.stream().mapToDouble(shard -> division.shares()[shard]).sum()
+                        / Arrays.stream(parts).sum();
+        int taker = 0;
+        double wanted = parts[0] * sharePerPart;
         for (int first = 0; first < dealt.length; first += division.groupSize()) {
             int offset = first;
             int[] group = lost.get(first, first + division.groupSize()).stream()
                     .map(bit -> offset + bit)
                     .toArray();
-            if (group.length > 0) {
-                double share = Arrays.stream(group)
-                        .mapToDouble(shard -> division.shares()[shard])
-                        .sum();
-                short owner = (short) owners.indexOf(
-                        takers.get(Math.min(takers.size() - 1, (int) ((given + share / 2) / total * takers.size()))));
-                Arrays.stream(group).forEach(shard -> dealt[shard] = owner);
-                given += share;
+            double share = Arrays.stream(group)
+                    .mapToDouble(shard -> division.shares()[shard])
+                    .sum();
+            while (wanted <= share / 2 && taker < parts.length - 1) {
+                wanted += parts[++taker] * sharePerPart;
             }
+            for (int shard : group) {
+                dealt[shard] = (short) taker;
+            }
+            wanted -= share;
         }
         return new ShardMap(asCheckpoint().shardFunction(), dealt);
     }

@@ -26,7 +26,7 @@ final class SenderLog {
     private static final int ROOM_PER_BYTE = 8;
 
     /** About what a batch takes on the heap besides its content. */
-    private static final int BYTES_PER_BATCH = 24;
+    private static final long BYTES_PER_BATCH = 24;
 
     private final MemoryAccount memory;
 

@@ -3,10 +3,14 @@ package org.reachline.explore.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.forward.ClockSetSpace;
@@ -24,9 +28,13 @@ import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 
-/** Which checkpoint a search may go on from. */
+/** Which checkpoint a search may go on from, and who then takes the lost shards. */
 class RepairPlanTest {
     private static final Peer NODE = new Peer("a", "127.0.0.1", 7400, "m");
+    private static final ClockSetSpace SPACE = new ClockSetSpace(Task.of(Models.parse(Models.PALLET_LOOP)));
+    private static final List<SearchParty> WORKERS = IntStream.range(0, 4)
+            .mapToObj(number -> new SearchParty(number, NODE))
+            .toList();
     private static final CheckpointId ID = new CheckpointId(3, 2);
     private static final Pointer POINTER =
             new Pointer(Release.version(), ID, new StoredFile(ID.manifest(), List.of(NODE)), 9, 0, List.of());
@@ -34,13 +42,27 @@ class RepairPlanTest {
 
     @Test
     void lostShardsAreLoadedFromACheckpointThatTheSurvivorsContain() {
-        assertThat(planWith(List.of(ID)).checkpoint()).contains(SAVED);
+        assertThat(planWith(List.of(ID), 0).checkpoint()).contains(SAVED);
     }
 
     /** A loaded state is not expanded again, so a successor that the survivors lack would never be found. */
     @Test
     void theyAreNotLoadedFromOneThatMayHaveMoreThanTheSurvivors() {
-        assertThat(planWith(List.of(new CheckpointId(3, 1))).checkpoint()).isEmpty();
+        assertThat(planWith(List.of(new CheckpointId(3, 1)), 0).checkpoint()).isEmpty();
+    }
+
+    @Test
+    void aNewcomerTakesAllShardsOfALightOwner() {
+        assertThat(shardsAfter(planWith(List.of(ID), 1))).containsExactly(4096, 4096, 4096, 4096);
+    }
+
+    @Test
+    void aNewcomerTakesHalfOfAHeavyOwnersShardsAndTheOthersShareTheRest() {
+        int[] shards = shardsAfter(planWith(List.of(ID), 600));
+
+        assertThat(shards[3]).isEqualTo(2048);
+        assertThat(Arrays.stream(shards).limit(3))
+                .allSatisfy(count -> assertThat(count).isBetween(4750, 4810));
     }
 
     @Test
@@ -60,29 +82,33 @@ class RepairPlanTest {
         });
     }
 
-    private static RepairPlan planWith(List<CheckpointId> contained) {
-        long[] shards = ShardMap.even(new byte[0], 2).shardsOf(0).toLongArray();
-        KeptShards kept = new KeptShards(
-                0,
-                new SearchPast(new SearchPast.Start(3, 0), List.of(), 0, 0, contained),
-                new byte[0],
-                new byte[0],
-                1,
-                0,
-                true,
-                shards,
-                shards,
-                new KeptShards.BatchCounts(new int[2], new int[2], new int[2]),
-                100,
-                1,
-                0);
+    /** The last of four owners is lost, after the search has been busy for some time. */
+    private static RepairPlan planWith(List<CheckpointId> contained, int busySeconds) {
+        SearchPast past = new SearchPast(
+                new SearchPast.Start(3, 0), List.of(), TimeUnit.SECONDS.toNanos(busySeconds), 0, contained);
+        KeptShards.BatchCounts none = new KeptShards.BatchCounts(new int[4], new int[4], new int[4]);
+        List<KeptShards> kept = new ArrayList<>();
+        for (int owner = 0; owner < 3; owner++) {
+            BitSet own = new BitSet();
+            own.set(owner * ShardMap.SHARDS / 4, (owner + 1) * ShardMap.SHARDS / 4);
+            long[] shards = own.toLongArray();
+            kept.add(new KeptShards(
+                    owner, past, new byte[0], new byte[0], 1, owner, true, shards, shards, none, 100, 1, 0));
+        }
         return RepairPlan.choose(
-                        new ClockSetSpace(Task.of(Models.parse(Models.PALLET_LOOP))),
-                        SurvivingOwners.among(List.of(new SearchParty(0, NODE)), List.of(kept))
-                                .orElseThrow(),
+                        SPACE,
+                        SurvivingOwners.among(WORKERS, kept).orElseThrow(),
                         Optional.of(SAVED),
                         ReaderPatience.ENDLESS)
                 .orElseThrow();
+    }
+
+    /** Returns how many shards each owner has, once a newcomer has joined. */
+    private static int[] shardsAfter(RepairPlan plan) {
+        ShardMap map = plan.deal(SPACE, WORKERS);
+        return IntStream.range(0, WORKERS.size())
+                .map(owner -> map.shardsOf(owner).cardinality())
+                .toArray();
     }
 
     private static CheckpointLog logOf(Pointer pointer) {

@@ -61,6 +61,39 @@ These gained nothing beyond the noise, on a press line with 6.5 million addition
 Merging images and pending sets halves the expansions beside the prototype, which adds straight to the visited set: 565,000 against 1,151,000. It costs about what it saves.
 Under the same load the prototype took 23 s for search and count, and we take 31 s.
 
+### A second try
+
+Counters on each caller showed where the 6.5 million additions of the press line come from: 3.1 million from images, 1.2 from fitting a set to a finer layout, 1.0 from pending sets and 1.1 from visited ones.
+They cause 10.5 million tests of a hull, of which 7% succeed. The variants of a row ran at the same time, so their load was the same.
+
+| Tried alone; seconds of search | Press | Safety cells | Transfer | Modes, small | Kept |
+|---|---|---|---|---|---|
+| Before | 20.4 | 9.7 | 3.7 | 4.1 | |
+| No merging when a set is fitted | 20.5 | 9.2 | 3.8 | 3.9 | Yes. Only 0.5% of those additions had merged. |
+| Besides, only inclusion in pending sets | 19.3 | 8.2 | 3.5 | 3.8 | No: up to 6% more zones, and the factory's count rose from 4.4 to 6.2 s. |
+| Besides, only pairs in images | 22.2 | 9.7 | 3.4 | | No: twice the zones on the press line. |
+| Vectors of 256 bits; no alignment loop; no vectors at all, against 20.8 | 20.2; 20.5; 24.5 | | | | No |
+
+So all that vectors give today is 15%, and doubling their width gives nothing. Ints would double the lanes in the same way. Their gain would be memory, at the price of a second copy of the algebra for timers past 2^29.
+Interning is 3 to 8% of a search, which bounds what interning single zones could save in time.
+
+### The order for a scan
+
+A PLC line expanded 35 zones for each that it kept, and 96% of the additions to its visited sets were news. Each idle scan widens a zone a little, and sends that sliver on through all later markings.
+A small search with exchangeable orders showed what helps:
+
+| Order; thousands of zones expanded | PLC line of 32,000 markings | Transfer | Safety cells |
+|---|---|---|---|
+| Rounds with admission, as in the product | 2,880 | 296 | 324 |
+| Oldest marking first | 3,530 | | |
+| Markings in which no time passes first | About the same, on a larger one | 557 | Over 608 |
+| Those first, and then the marking that they lead back to | 708 | 558 | Over 624 |
+| The same, in a topological order from an earlier search | 689 | | |
+
+Taking instant markings first breaks up the rounds, in which interleavings meet. So `IdleTurns` keeps the rounds, and follows only the transitions of a short free loop, inside one visit and without storing the markings between.
+That needs no message and no lock. The PLC line fell from 16.4 to 6.4 s, and three cylinders beside a scan of 10 to 11 from 2.1 to 1.2 s. Lines without such a loop do as before.
+It lost where turns cannot merge: an exact scan reached 2.4 million zones in 20 s, against 3.2 million in 14 s. Diagrams lost about a third. Both are left out.
+
 ## Two mistakes
 
 - A fresh zone has grown over known states. The search for a path took each fresh state to have a predecessor among the latest arrivals, and failed on one line in 26. It now expands what arrived.
@@ -92,8 +125,10 @@ would ruin any line with two blinking lamps in a stopped mode. To fall back afte
 - Asking for "one more wait above 0" takes one unit off a running timer in each round. `EndlessSwitching` asks for a stay whose length doubles. A job of 6,000,000 units fell from 44 s to 5 s, of which 4 are the start.
   Under `fair`, `Cycles` still goes by its counters.
 - Bisecting a time asked each marking for the states that last so long, again and again. That was 29% of the medium factory line, and now has a memo.
+- That still took 31% of the line, since each of 13 configurations bisected anew, from 0. Most have the same time as an earlier one, which two tests confirm. All sweeps fell from 46% to 12%, and the check from 68 to 48 s.
+- I guessed that a search for paths suffers from the many pieces of the states that are left. A pass that kept whole zones open, and a growing union of those found, took the same time on two lines, and was dropped.
 - A step back compared each zone of the source with each of the target. It now searches the target's tree: a scan of 100 beside two long strokes fell from 46 s to 14 s.
-- The budget of a proof on modules was four times the count of states, which is always the maximum in milliseconds. It now takes a zone for 200 states. It still wastes a fifth of a line of modes.
+- The budget of a proof on modules was four times the count of states, which is always the maximum in milliseconds. It now takes a zone for 200 states. It takes a fifth of a line of modes, but a tenth of that budget was no faster there, or on two other lines.
 
 ## Figures
 

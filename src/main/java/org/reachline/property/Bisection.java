@@ -19,4 +19,28 @@ public final class Bisection {
         }
         return reached;
     }
+
+    /** Does the same in two tests if one of some guesses is right, and otherwise halves what those leave. */
+    static long largest(long first, long most, LongPredicate passes, Iterable<Long> guesses) {
+        long low = first;
+        long high = most;
+        for (long guess : guesses) {
+            for (long probe = guess; probe <= guess + 1 && probe > low && probe <= high; probe++) {
+                if (passes.test(probe)) {
+                    low = probe;
+                } else {
+                    high = probe - 1;
+                }
+            }
+        }
+        while (low < high) {
+            long middle = high - (high - low) / 2;
+            if (passes.test(middle)) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
 }

@@ -3,8 +3,10 @@ package org.reachline.property;
 import static org.reachline.property.ReachableSets.LONGEST_STAY;
 import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
+import com.google.common.collect.EvictingQueue;
 import java.math.BigInteger;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ final class ResponseCheck implements AutoCloseable {
     private final boolean anyMayAvoid;
     private final boolean anyUnbounded;
 
+    /** The longest times of the last few claims. Most configurations share theirs with others, and each test of a time reads all markings. */
+    private final Queue<Long> recentTimes = EvictingQueue.create(8);
+
+    private @Nullable Long longestOfAll;
     private @Nullable WaitTimes latest;
     private @Nullable WaitTimes earliest;
 
@@ -158,8 +164,15 @@ final class ResponseCheck implements AutoCloseable {
         if (!(shared.trigger() instanceof StateFormula.Fires)) {
             return stays.longest(trigger.sources(avoidance.waiting));
         }
-        long time = Bisection.largest(0, LONGEST_STAY, meets(trigger, latest()));
-        return time == LONGEST_STAY && stays.longest(latest().waiting()) == TOO_LONG ? TOO_LONG : time;
+        if (longestOfAll == null) {
+            longestOfAll = stays.longest(latest().waiting());
+            recentTimes.add(longestOfAll);
+        }
+        long time = Bisection.largest(0, Math.min(longestOfAll, LONGEST_STAY), meets(trigger, latest()), recentTimes);
+        if (!recentTimes.contains(time)) {
+            recentTimes.add(time);
+        }
+        return time == LONGEST_STAY && longestOfAll == TOO_LONG ? TOO_LONG : time;
     }
 
     private long shortestTime(Trigger trigger) {

@@ -6,6 +6,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.IdleTurns;
 import org.reachline.states.symbolic.KeySearches;
 import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.LabelledSets;
@@ -33,6 +34,7 @@ public final class Visits {
     private final MarkingStore store;
     private final MarkingCodec codec;
     private final LabelledSets sets;
+    private final IdleTurns idleTurns;
     private final KeySearches searches;
 
     // These are by the position of a marking among those that were taken.
@@ -49,6 +51,7 @@ public final class Visits {
         this.counts = counts;
         codec = graph.codec();
         sets = graph.sets();
+        idleTurns = new IdleTurns(graph);
         searches = new KeySearches(codec.words());
         fresh = graph.newSources(StateSets.CAPACITY);
     }
@@ -66,7 +69,7 @@ public final class Visits {
             offered[index] = table.value(slots[index]) & ~QUEUED;
         }
         searches.end(count);
-        sets.addAll(known, offered, count);
+        addOffered(queue, count);
         for (int index = 0; index < count; index++) {
             store.tableOf(shards[index]).setValue(slots[index], known[index]);
         }
@@ -92,13 +95,25 @@ public final class Visits {
             offered[index] = values[index] & ~QUEUED;
         }
         searches.end(count);
-        sets.addAll(known, offered, count);
+        addOffered(queue, count);
         for (int index = 0; index < count; index++) {
             if (!store.tableOf(shards[index]).replaceShared(slots[index], values[index], known[index])) {
                 port.add(queue.cells, queue.get(index), known[index], shards[index], true);
             }
         }
         listFresh(queue, count);
+    }
+
+    /** Replaces the known and the offered sets by the visited and the fresh ones. */
+    private void addOffered(RecordQueue queue, int count) {
+        sets.addAll(known, offered, count);
+        for (int index = 0; index < count && idleTurns.hasLoops(); index++) {
+            if (offered[index] != EMPTY) {
+                long added = idleTurns.follow(queue.cells, queue.get(index), known[index], offered[index]);
+                known[index] = ClockSets.unionOf(added);
+                offered[index] = ClockSets.newOf(added);
+            }
+        }
     }
 
     private void noteSearch(RecordQueue queue, int index) {

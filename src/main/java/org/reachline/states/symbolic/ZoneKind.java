@@ -47,6 +47,10 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     private final Zone mapped = new Zone();
     private final ZoneUnion result = new ZoneUnion();
     private final Consumer<Zone> addToResult;
+
+    /** Zones that did not merge in one layout hardly do in a finer one. */
+    private final Consumer<Zone> addFitted;
+
     private final Waiting.Receiver listMoments = (_, moments, _) -> result.append(moments.store());
 
     ZoneKind(Setting setting) {
@@ -65,6 +69,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         sharedActions = actions;
         this.actions = new ClockEffects<>(store, setting, this, timings, actions);
         addToResult = stopped -> result.add(stopped, Merging.COVER);
+        addFitted = stopped -> result.append(stopped.store());
     }
 
     @Override
@@ -107,20 +112,20 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
                     layouts.refinement(layouts.get(own), layouts.get(theirs)), layouts.get(own).levels);
             fits.put(ClockSets.pair(own, theirs), map);
         }
-        return map.layout().id == own ? set : map(store.get(set), RowBounds.NONE, map);
+        return map.layout().id == own ? set : map(store.get(set), RowBounds.NONE, map, addFitted);
     }
 
     /** Returns what a map makes of the points of some zones that lie in a guard. */
-    private int map(ZoneSet from, RowBounds guard, ZoneAction.RowMap map) {
+    private int map(ZoneSet from, RowBounds guard, ZoneAction.RowMap map, Consumer<Zone> add) {
         long before = result.comparisons();
         int rows = map.rows().length;
         result.clear(rows);
         for (long[] stored : from.zones()) {
             if (guard.count() == 0) {
                 stopping.forEachStopped(
-                        mapped.project(stored, from.rows, map.rows(), rows), map.layout().levelStops, addToResult);
+                        mapped.project(stored, from.rows, map.rows(), rows), map.layout().levelStops, add);
             } else if (guard.mayMeet(stored, from.rows) && guard.restrict(zone.load(stored, from.rows))) {
-                stopping.forEachStopped(mapped.project(zone, map.rows(), rows), map.layout().levelStops, addToResult);
+                stopping.forEachStopped(mapped.project(zone, map.rows(), rows), map.layout().levelStops, add);
             }
         }
         store.addWork(result.comparisons() - before + (long) from.count * rows);
@@ -167,7 +172,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         }
         ZoneSet moments = store.get(action.timing.waits ? from.moments[source] : set);
         if (!action.tests) {
-            return map(moments, action.guard, action.image);
+            return map(moments, action.guard, action.image, addToResult);
         }
         store.addWork(moments.count);
         for (long[] stored : moments.zones()) {

@@ -1,0 +1,93 @@
+package org.reachline.states.symbolic;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.reachline.model.Transition;
+import org.reachline.model.Transition.Take;
+import org.reachline.semantics.step.IndexedNet;
+
+/**
+ * A cycle of transitions that runs by itself, such as a PLC's scan or a blinking lamp. Each asks only for the token of the one before it.
+ * It goes by a net's structure, so the loop may never be entered.
+ *
+ * @param transitions in their order, from the one with the longest delay on
+ * @param period the least time of a turn, which is above 0
+ */
+record FreeLoop(List<Integer> transitions, long period) {
+    /** Returns the loops of some of a net's transitions. Where several take the same token, the earliest counts. */
+    static List<FreeLoop> allOf(IndexedNet net, IntPredicate eligible) {
+        int[] free = IntStream.of(net.spontaneous())
+                .filter(index -> isFree(net.transition(index)) && eligible.test(index))
+                .toArray();
+        BitSet left = new BitSet();
+        IntStream.of(free).forEach(index -> left.set(takeOf(net, index).place()));
+        // For each place, the transition that takes its token, and where that goes.
+        int[] takers = new int[net.placeCount()];
+        int[] next = new int[net.placeCount()];
+        Arrays.fill(next, -1);
+        for (int index : free) {
+            Take take = takeOf(net, index);
+            int target = net.transition(index).puts().stream()
+                    .mapToInt(Transition.Put::place)
+                    .filter(left::get)
+                    .findFirst()
+                    .orElse(-1);
+            if (target >= 0
+                    && (next[take.place()] < 0
+                            || take.earliest()
+                                    < takeOf(net, takers[take.place()]).earliest())) {
+                next[take.place()] = target;
+                takers[take.place()] = index;
+            }
+        }
+        List<FreeLoop> loops = new ArrayList<>();
+        int[] reachedFrom = new int[next.length];
+        for (int start = 0; start < next.length; start++) {
+            int place = start;
+            for (; place >= 0 && reachedFrom[place] == 0; place = next[place]) {
+                reachedFrom[place] = start + 1;
+            }
+            if (place >= 0 && reachedFrom[place] == start + 1) {
+                List<Integer> cycle = new ArrayList<>(List.of(takers[place]));
+                for (int other = next[place]; other != place; other = next[other]) {
+                    cycle.add(takers[other]);
+                }
+                loops.add(of(net, cycle));
+            }
+        }
+        return loops.stream().filter(loop -> loop.period > 0).toList();
+    }
+
+    private static FreeLoop of(IndexedNet net, List<Integer> cycle) {
+        int slowest = Collections.max(
+                cycle, Comparator.comparingLong(index -> takeOf(net, index).earliest()));
+        Collections.rotate(cycle, -cycle.indexOf(slowest));
+        return new FreeLoop(
+                List.copyOf(cycle),
+                cycle.stream().mapToLong(index -> takeOf(net, index).earliest()).sum());
+    }
+
+    /** Returns the one arc that a transition of a loop takes from. */
+    static Take takeOf(IndexedNet net, int transition) {
+        return net.transition(transition).takes().getFirst();
+    }
+
+    /** Whether a transition of a loop fires at one exact time. */
+    static boolean isExact(IndexedNet net, int transition) {
+        Take take = takeOf(net, transition);
+        return !net.lingers(transition) || take.earliest() == take.latest();
+    }
+
+    private static boolean isFree(Transition transition) {
+        return !transition.anytime()
+                && transition.guard().isEmpty()
+                && transition.takes().size() == 1
+                && transition.takes().getFirst().weight() == 1;
+    }
+}

@@ -97,7 +97,7 @@ final class ModeCluster {
         return modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
                 .filter(change ->
-                        change.declared().urgent() && ZenoProof.mayFollowAtOnce(line, change, line.switches()))
+                        change.declared().urgent() && new ZenoProof(line, List.of()).mayFollowAtOnce(change, line.switches()))
                 .collect(Collectors.toSet());
     }
 

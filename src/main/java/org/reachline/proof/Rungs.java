@@ -95,7 +95,7 @@ final class Rungs {
         return more;
     }
 
-    /** Returns the rungs that have all stations. Without timers or interfaces there are none, since the exact engines do that better. */
+    /** Returns the rungs that have all stations. Without timers or interfaces it is one with a small budget, since the exact engines do a large one better. */
     List<Rung> lines(BitSet own, Effort effort) {
         Set<Rung> rungs = new LinkedHashSet<>();
         if (effort.lineWork > 0 && (timed || !composite.isEmpty())) {
@@ -103,6 +103,8 @@ final class Rungs {
             if (compositeOf(own).cardinality() == 1) {
                 rungs.add(line(compositeOf(own), 1, Math.min(effort.lineWork, 10 * Effort.LINE.lineWork)));
             }
+        } else if (effort.lineWork > 0) {
+            rungs.add(line(new BitSet(), MANY_ZONES, Effort.SLICES.sliceWork));
         }
         if (effort.preciseWork > 0 && timed) {
             rungs.add(line(new BitSet(), MANY_ZONES, effort.preciseWork));

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.model.StateFormula.Fires;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -30,9 +31,9 @@ final class TimeProofs {
 
     /** Posts the modes without a time lock, and those without a cycle in no time. */
     void prove(ModeCluster cluster) {
-        boolean noLoops = rulesOutInstantLoops(cluster.modes, _ -> true);
+        boolean noLoops = rulesOutInstantLoops(cluster.modes, _ -> true, List.of());
         for (int mode : cluster.modes) {
-            if (noLoops || !hasTimers(mode) || rulesOutInstantLoops(List.of(mode), _ -> false)) {
+            if (noLoops || !hasTimers(mode) || rulesOutInstantLoops(List.of(mode), _ -> false, List.of())) {
                 lockFree.put(mode, true);
                 board.pass(new Question.NoZeroTimeCycle(mode), new Ruling.Passed(BY_STRUCTURE));
             }
@@ -51,8 +52,8 @@ final class TimeProofs {
                         mode, _ -> TimeLockProof.succeeds(net, line.model().rules(), List.of()));
     }
 
-    /** Whether no path through some modes, and some switches among them, has infinitely many steps in one instant. */
-    boolean rulesOutInstantLoops(List<Integer> modes, Predicate<LineSwitch> followed) {
+    /** Whether no path through some modes, and some switches among them, has infinitely many steps in one instant, unless some rare transition is in infinitely many. */
+    boolean rulesOutInstantLoops(List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
         if (!modes.stream().allMatch(this::isBounded)) {
             return false;
         }
@@ -63,9 +64,8 @@ final class TimeProofs {
                     index, modes.contains(change.source()) && modes.contains(change.target()) && followed.test(change));
         }
         return loopFree.computeIfAbsent(
-                List.of(modes, switches),
-                _ -> ZenoProof.areRuledOut(
-                        line,
+                List.of(modes, switches, rare),
+                _ -> new ZenoProof(line, rare).areRuledOut(
                         modes,
                         switches.stream().mapToObj(line.switches()::get).toList()));
     }

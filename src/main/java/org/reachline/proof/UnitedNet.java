@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.model.StateFormula.Fires;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,19 +42,23 @@ final class UnitedNet {
     private record Member(
             String name, List<Take> takes, List<Put> puts, Formula guard, boolean forced, boolean delayed) {}
 
-    UnitedNet(StationLine line, Collection<Integer> modes) {
+    /** @param rare transitions that a path has stopped firing, which count as delayed */
+ UnitedNet(StationLine line, Collection<Integer> modes, List<Fires> rare) {
         leastTokens = new int[line.placeCount()];
         mostTokens = new int[line.placeCount()];
         Arrays.fill(leastTokens, Integer.MAX_VALUE);
         Map<Member, Integer> indexes = new HashMap<>();
-        for (ModeOfLine mode : modes.stream().sorted().map(line::mode).toList()) {
+        for (int number : modes.stream().sorted().toList()) {
+            ModeOfLine mode = line.mode(number);
+            BitSet stopped = new BitSet();
+            rare.forEach(steps -> steps.transitions().get(number).forEach(stopped::set));
             Interruption.poll();
             for (int place : mode.linePlaces()) {
                 leastTokens[place] = Math.min(leastTokens[place], mode.tokens()[place]);
                 mostTokens[place] = Math.max(mostTokens[place], mode.tokens()[place]);
             }
             int[] own = IntStream.range(0, mode.stationOf().length)
-                    .map(index -> indexes.computeIfAbsent(memberOf(mode, index), this::add))
+                    .map(index -> indexes.computeIfAbsent(memberOf(mode, index, stopped.get(index)), this::add))
                     .toArray();
             for (int index = 0; index < own.length; index++) {
                 Set<Integer> all = drivers.get(own[index]);
@@ -63,7 +68,7 @@ final class UnitedNet {
         Arrays.setAll(leastTokens, place -> Math.min(leastTokens[place], mostTokens[place]));
     }
 
-    private static Member memberOf(ModeOfLine mode, int index) {
+    private static Member memberOf(ModeOfLine mode, int index, boolean stopped) {
         Transition real = mode.net().transitions().get(index);
         int[] places = mode.linePlaces();
         return new Member(
@@ -76,7 +81,7 @@ final class UnitedNet {
                         .toList(),
                 mode.guards().get(index).whole(),
                 !real.spontaneous(),
-                real.takes().stream().anyMatch(take -> take.earliest() > 0));
+                stopped || real.takes().stream().anyMatch(take -> take.earliest() > 0));
     }
 
     private int add(Member member) {

@@ -71,10 +71,14 @@ final class WaitProof {
     }
 
     void prove(Effort effort, TimeProofs time) {
-        if (properties.isEmpty() || !time.rulesOutInstantLoops(cluster.modes, family::carries)) {
+        if (properties.isEmpty() || !time.rulesOutInstantLoops(cluster.modes, family::carries, family.fairness().rare())) {
             return;
         }
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
+        // A wait that needs an operator has no bound, and it costs much to find that out on a whole line.
+        if (effort != Effort.SLICES && !family.fairness().fair().isEmpty()) {
+            rungs.forEach(this::proveEnding);
+        }
         for (Rung rung : rungs) {
             int zones = Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
             bound(rung, zones, false);

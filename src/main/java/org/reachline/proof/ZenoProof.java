@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.model.StateFormula.Fires;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -18,22 +19,29 @@ import org.reachline.proof.line.StationLine;
  * nothing can come again and again, and no station that a switch starts afresh can then move at once.
  */
 final class ZenoProof {
-    private ZenoProof() {}
+    private final StationLine line;
+    private final List<Fires> rare;
+
+    /** @param rare only those paths count that fire these transitions finitely often */
+    ZenoProof(StationLine line, List<Fires> rare) {
+        this.line = line;
+        this.rare = rare;
+    }
 
     /** Returns false if it cannot tell. */
-    static boolean areRuledOut(StationLine line, List<Integer> modes, List<LineSwitch> switches) {
+    boolean areRuledOut(List<Integer> modes, List<LineSwitch> switches) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
         List<LineSwitch> recurring = keeping.stream()
-                .filter(change -> mayFollowAtOnce(line, change, keeping))
+                .filter(change -> mayFollowAtOnce(change, keeping))
                 .toList();
-        return !mayStartAgainAndAgain(line, modes, switches, graphOf(modes, keeping))
+        return !mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))
                 && StrongParts.of(graphOf(modes, recurring)).stream()
-                        .allMatch(part -> areRuledOutWithin(line, part, recurring));
+                        .allMatch(part -> areRuledOutWithin(part, recurring));
     }
 
     /** False if a switch waits for a station that each of some switches into its source starts afresh, and that needs time to get there. */
-    static boolean mayFollowAtOnce(StationLine line, LineSwitch change, List<LineSwitch> earlier) {
+    boolean mayFollowAtOnce(LineSwitch change, List<LineSwitch> earlier) {
         BitSet started = new BitSet();
         change.guard().readStations().stream()
                 .mapToObj(line.stations()::get)
@@ -43,7 +51,7 @@ final class ZenoProof {
         if (started.isEmpty()) {
             return true;
         }
-        UnitedNet net = new UnitedNet(line, List.of(change.source()));
+        UnitedNet net = new UnitedNet(line, List.of(change.source()), rare);
         return net.afterStartOf(started, net.undelayed())
                 .mayBe(true, change.guard().whole());
     }
@@ -57,8 +65,8 @@ final class ZenoProof {
     }
 
     /** Whether the switches that keep nothing can form a loop, each opening in the instant in which the one before has started the line. */
-    private static boolean mayStartAgainAndAgain(
-            StationLine line, List<Integer> modes, List<LineSwitch> switches, MutableGraph<Integer> carrying) {
+    private boolean mayStartAgainAndAgain(
+            List<Integer> modes, List<LineSwitch> switches, MutableGraph<Integer> carrying) {
         List<LineSwitch> starting =
                 switches.stream().filter(change -> !change.keepsAnything()).toList();
         MutableGraph<Integer> restarts = graphOf(modes, List.of());
@@ -66,7 +74,7 @@ final class ZenoProof {
             Set<Integer> reached = Graphs.reachableNodes(carrying, entry);
             BitSet everyPlace = new BitSet();
             everyPlace.set(0, line.placeCount());
-            UnitedNet net = new UnitedNet(line, reached);
+            UnitedNet net = new UnitedNet(line, reached, rare);
             UnitedNet.FirstInstant instant = net.afterStartOf(everyPlace, net.undelayed());
             starting.stream()
                     .filter(change -> reached.contains(change.source())
@@ -76,7 +84,7 @@ final class ZenoProof {
         return Graphs.hasCycle(restarts);
     }
 
-    private static boolean areRuledOutWithin(StationLine line, Set<Integer> part, List<LineSwitch> switches) {
+    private boolean areRuledOutWithin(Set<Integer> part, List<LineSwitch> switches) {
         BitSet restarted = new BitSet();
         for (LineSwitch change : switches) {
             if (part.contains(change.source()) && part.contains(change.target())) {
@@ -85,7 +93,7 @@ final class ZenoProof {
                         .forEach(restarted::set);
             }
         }
-        UnitedNet net = new UnitedNet(line, part);
+        UnitedNet net = new UnitedNet(line, part, rare);
         List<BitSet> stations = restarted.stream()
                 .mapToObj(index -> line.stations().get(index).places())
                 .toList();

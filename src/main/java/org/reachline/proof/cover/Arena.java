@@ -25,6 +25,9 @@ final class Arena {
     /** By place, the markings in which no time passes once its clock is beyond some value. The run may still come there later. */
     final Map<Integer, BitSet> stoppedBy = new HashMap<>();
 
+    /** By place, the markings with an option that waits on it. */
+    final Map<Integer, BitSet> waitingOn = new HashMap<>();
+
     /** The sources of the taken edges into a marking are {@code sources[firstSource[marking]]} up to the next marking's first. */
     private final int[] firstSource;
 
@@ -65,6 +68,9 @@ final class Arena {
         }
         for (int marking = 0; marking < graph.size(); marking++) {
             for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
+                if (graph.isLate(edge) && reached.get(marking)) {
+                    add(waitingOn, graph.move(edge).waitsOn(), marking);
+                }
                 if (isTaken(edge)) {
                     int index = firstSource[graph.knownTarget(edge) + 1]++;
                     sources[index] = marking;

@@ -6,12 +6,13 @@ import org.reachline.proof.cover.CoverTransition.Start;
 
 /**
  * All that a station can show to the rest of the line, as an automaton with one clock, which runs from its last visible step. A step is
- * visible if it changes a fact or has a signal. Each run of the station is one of the automaton.
+ * visible if it changes a fact or has a signal, unless it is an input that moves no token. Each run of the station is one of the automaton.
  *
  * @param phases for each, the facts that hold in it. Several may have the same, since a phase also tells the last visible step's label.
+ * @param restarting the phases in which a switch that keeps the station, but not all its clocks, restarts the automaton's
  * @param modes one for each mode of the station's cover
  */
-public record Automaton(List<BitSet> phases, List<Part> modes) {
+public record Automaton(List<BitSet> phases, BitSet restarting, List<Part> modes) {
     /** Stands for a time that has no bound. */
     public static final int UNBOUNDED = OpenZones.INFINITE;
 
@@ -26,9 +27,13 @@ public record Automaton(List<BitSet> phases, List<Part> modes) {
      */
     public record Part(int declared, List<Integer> caps, List<Arc> arcs) {}
 
-    /** Some visible steps, which come while the clock is from {@code earliest} to {@code latest}. */
-    public record Arc(int source, int target, Label label, int earliest, int latest) {}
+    /** Some visible steps, which come while the clock is from {@code earliest} to {@code latest}. An idle arc stands for inputs that move no token, and leaves the clock alone. */
+    public record Arc(int source, int target, Label label, int earliest, int latest, boolean isIdle) {}
 
     /** How a step starts within the station, and all signals that it has. */
     public record Label(Start start, BitSet signals) {}
+
+    public boolean hasIdleArcs() {
+        return modes.stream().flatMap(part -> part.arcs.stream()).anyMatch(Arc::isIdle);
+    }
 }

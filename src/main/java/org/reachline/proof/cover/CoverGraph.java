@@ -23,7 +23,8 @@ final class CoverGraph {
     private static final int FIRST_CAPACITY = 64;
     private static final int SURE = 1;
     private static final int BREACH = 2;
-    private static final int FLAG_BITS = 2;
+    private static final int LATE = 4;
+    private static final int FLAG_BITS = 3;
 
     final CoverNet net;
     final Symmetry symmetry;
@@ -129,6 +130,11 @@ final class CoverGraph {
     /** Whether every real state of its source can at once take that switch, or some step of that option. */
     boolean isSure(int edge) {
         return (labels[edge] & SURE) != 0;
+    }
+
+    /** Whether every real state of its source can take some step of that option, once the place that it waits on has rested long enough. */
+    boolean isLate(int edge) {
+        return (labels[edge] & LATE) != 0;
     }
 
     /** Whether it sends an event against an assumption. It then has no target. */
@@ -255,7 +261,7 @@ final class CoverGraph {
                 boolean sure = change == null
                         ? stepper.moves.isSure(move, tokens)
                         : change.surelyOpen().holds(tokens);
-                addEdge(marking, move, sure ? SURE : 0);
+                addEdge(marking, move, !sure ? 0 : move.waitsOn() == CoverQuery.NONE ? SURE : LATE);
             }
         }
         deadlines[marking] = stepper.findDeadlines();

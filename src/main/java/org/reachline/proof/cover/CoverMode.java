@@ -11,7 +11,7 @@ import org.reachline.model.Formula;
  *
  * @param tokens the declared marking
  * @param caps by place, the greatest value that its clock has in any real state. The entries are in ascending order.
- * @param options for each {@link CoverTransition#option}, the markings in which every real state can take it at once
+ * @param options one for each {@link CoverTransition#option}
  * @param urgent the markings in which no real time passes, apart from those in which a transition is due
  * @param mayBeFrozen the markings in which an urgent switch may be open
  * @param impossible markings that are proved to stand for no real state
@@ -24,13 +24,21 @@ public record CoverMode(
         List<CoverTransition> transitions,
         Map<Integer, Integer> caps,
         List<Port> ports,
-        List<Formula> options,
+        List<Option> options,
         Formula urgent,
         Formula mayBeFrozen,
         Formula impossible,
         boolean timeDiverges,
         List<Formula> facts,
         List<List<Integer>> signals) {
+    /**
+     * A real transition behind an interface that a path may choose.
+     *
+     * @param enabled the markings in which every real state can take it
+     * @param waitsOn {@link CoverQuery#NONE} if it can at once. Otherwise it can once no move has touched this place for long enough.
+     */
+    public record Option(Formula enabled, int waitsOn) {}
+
     /**
      * An event that a station gets from outside.
      *

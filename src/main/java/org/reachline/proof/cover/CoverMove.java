@@ -20,8 +20,9 @@ import org.reachline.proof.cover.CoverTransition.Start;
  * @param matches whether the edges of the interfaces take just the events that it sends. No real step is like one that does not.
  * @param natural whether it starts with one real transition that falls due
  * @param ownStart how it starts if outer transitions are left aside
- * @param option is equal for all moves that start with one real transition that has no window, and {@link CoverTransition#NO_OPTION}
+ * @param option is equal for all moves that start with one real transition that has no window, or is an operator's and only opens late, and {@link CoverTransition#NO_OPTION}
  *     for a move that starts otherwise
+ * @param waitsOn the place that must have been left alone for some time before its option can be taken, or {@link CoverQuery#NONE}
  * @param group is equal for moves among which a path may choose: where one of them is real, so are all
  * @param change is null for a step
  */
@@ -38,8 +39,7 @@ record CoverMove(
         boolean matches,
         boolean natural,
         Start ownStart,
-        int option,
-        int group,
+        int option, int waitsOn, int group,
         @Nullable CoverSwitch change) {
     boolean isExit() {
         return change != null && change.target() == CoverSwitch.EXIT;

@@ -106,6 +106,11 @@ public final class CoverSearch {
         return byTag.get(tag);
     }
 
+    /** Lets the search run again on the same graph. Its work adds up. */
+    void forgetZones() {
+        byTag.clear();
+    }
+
     /** Returns lists whose work counts as the search's. */
     ZoneLists newZoneLists() {
         zones.add(new ZoneLists(memory));

@@ -98,7 +98,7 @@ final class CoverStructure {
                         List<CoverTransition> transitions,
                         Map<Integer, Integer> caps,
                         List<CoverMode.Port> ownPorts,
-                        List<Formula> options,
+                        List<CoverMode.Option> options,
                         Formula urgent,
                         Formula mayBeFrozen,
                         Formula impossible,
@@ -114,7 +114,7 @@ final class CoverStructure {
             addFormula(part(mode, "impossible"), impossible);
             part(mode, "time diverges", timeDiverges);
             int[] optionVertices = options.stream()
-                    .mapToInt(option -> addFormula(part(mode, "option"), option))
+                    .mapToInt(option -> addOption(mode, option))
                     .toArray();
             int[] own =
                     transitions.stream().mapToInt(_ -> part(mode, "transition")).toArray();
@@ -127,6 +127,17 @@ final class CoverStructure {
             IntStream.range(0, ports.length)
                     .forEach(port -> addPort(meaningOf(ports[port], mode), ownPorts.get(port), own));
         }
+    }
+
+    private int addOption(int mode, CoverMode.Option whole) {
+        int vertex = part(mode, "option");
+        if (whole instanceof CoverMode.Option(Formula enabled, int waitsOn)) {
+            addFormula(vertex, enabled);
+            if (waitsOn != CoverQuery.NONE) {
+                link(vertex, places[waitsOn], "waits on");
+            }
+        }
+        return vertex;
     }
 
     /** Adds the vertex for what a fact, a signal or a port is in one mode. */

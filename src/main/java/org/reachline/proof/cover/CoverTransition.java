@@ -10,7 +10,7 @@ import org.reachline.model.Transition.Take;
  * A transition of a {@link CoverMode}. Its arcs and triggers mean what they do in a model.
  *
  * @param guard compares single places with numbers
- * @param option for an edge of an interface whose real step starts with a known transition that has no window, the index of that
+ * @param option for an edge of an interface whose real step starts with a known transition that a path may choose, the index of that
  *     in {@link CoverMode#options}. Otherwise {@link #NO_OPTION}.
  * @param inputs for an edge of an interface, the {@link CoverMode#ports} whose events it takes
  */
@@ -38,7 +38,7 @@ public record CoverTransition(
         SEVERAL
     }
 
-    /** What a transition stands for. All but the first may happen, and never must: they are never due. */
+    /** What a transition stands for. Only an exact one and a deadline are ever due. */
     public enum Origin {
         /** A real transition, where its guard surely holds. */
         EXACT,
@@ -47,7 +47,15 @@ public record CoverTransition(
         /** A transition of a station that the cover lacks, without its places. If it is forced, it may stay out of a step. */
         OUTER,
         /** An edge of a station's interface. */
-        EDGE
+        EDGE,
+        /** It never fires, and only stops time: where it is due, some real transition is. */
+        DEADLINE
+    }
+
+    /** Returns a {@link Origin#DEADLINE}. */
+    public static CoverTransition deadline(List<Take> takes, Formula guard) {
+        return new CoverTransition(
+                takes, List.of(), guard, List.of(), false, Start.DUE, Origin.DEADLINE, NO_OPTION, new BitSet());
     }
 
     boolean mayStayOut() {

@@ -83,7 +83,7 @@ final class EndlessPaths {
             BitSet restarted = new BitSet();
             inner.forEach(edge -> restarted.or(graph.move(edge).restarts()));
             Set<Integer> rest = Set.copyOf(part.stream()
-                    .filter(marking -> !outrunsBound(marking, restarted) && !surelyCanFire(marking, missed))
+                    .filter(marking -> !outrunsBound(marking, restarted) && !surelyCanFire(marking, missed, restarted))
                     .toList());
             boolean lostEdges = false;
             for (int marking : rest) {
@@ -120,13 +120,12 @@ final class EndlessPaths {
         return false;
     }
 
-    /** Whether, for one of some signals, some sure option of a marking has a step with it in each of its groups. */
-    private boolean surelyCanFire(int marking, List<Integer> signals) {
+    /** Whether, for one of some signals, some sure option of a marking has a step with it in each of its groups. A late one counts if nothing restarts its wait. */
+    private boolean surelyCanFire(int marking, List<Integer> signals, BitSet restarted) {
         return signals.stream()
                 .anyMatch(signal -> arena.anyEdge(
                         marking,
-                        edge -> graph.isSure(edge)
-                                && graph.move(edge).has(signal)
+                        edge -> (graph.isSure(edge) || (graph.isLate(edge) && !restarted.get(graph.move(edge).waitsOn()))) && graph.move(edge).has(signal)
                                 && !arena.anyEdge(
                                         marking,
                                         other -> arena.isTaken(other)

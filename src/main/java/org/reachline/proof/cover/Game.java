@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -22,7 +23,8 @@ import org.reachline.proof.cover.PathFormula.CanReach;
  *   <li>It takes a sure option or switch at once.
  *   <li>It lets the line run by itself: no switch, no {@code anytime} step, and each step when it is due. The opponent then picks the time
  *       and the group of each step, and the prover a step within that group. Time diverges on such a run. So the run must leave any set
- *       of markings in which one clock has a bound and does not restart.
+ *       of markings in which one clock has a bound and does not restart. If an operator's step waits for that clock, the prover takes it
+ *       once the clock has come so far.
  * </ul>
  *
  * <p>Edges rename their targets, so it plays for all renamings of the goal at once, and follows the clock through them. Use once, on one thread.
@@ -32,6 +34,8 @@ final class Game {
     private final CoverGraph graph;
     private final Orbit<CanReach> goals;
     private final boolean switching;
+ private final IntPredicate isSure;
+ private final IntPredicate isSureAndNatural;
 
     /** By goal. */
     private final List<BitSet> through;
@@ -58,6 +62,8 @@ final class Game {
         this.goals = goals;
         this.switching = switching;
         graph = arena.graph;
+ isSure = graph::isSure;
+ isSureAndNatural = edge -> graph.isSure(edge) && graph.move(edge).natural();
         through = goals.members.stream().map(CanReach::through).map(surely).toList();
         signals = goals.members.stream()
                 .map(member -> Ints.toArray(member.signals()))
@@ -103,7 +109,7 @@ final class Game {
     private List<Orbit<Hold>> allHolds() {
         List<Orbit<Hold>> orbits = new ArrayList<>();
         Set<Hold> seen = new HashSet<>();
-        for (int place : arena.stoppedBy.keySet()) {
+        for (int place : Sets.union(arena.stoppedBy.keySet(), arena.waitingOn.keySet())) {
             for (int member = 0; member < goals.size(); member++) {
                 if (!seen.contains(new Hold(member, place))) {
                     orbits.add(holdsOf(new Hold(member, place)));
@@ -126,7 +132,7 @@ final class Game {
     private boolean winsByOneMove(int member, int marking) {
         goal = member;
         return through.get(goal).get(marking)
-                && (hasWinningOption(marking, false)
+                && (hasWinningOption(marking, isSure)
                         || hasWinningSwitch(marking)
                         || (arena.limited.get(marking) && runsByItself(marking) && eachNaturalGroupWins(marking)));
     }
@@ -142,7 +148,7 @@ final class Game {
         held = some.members.stream().map(this::candidatesOf).toList();
         IntArrayList dropped = new IntArrayList();
         Arena.MemberAction dropUnlessHeld = (member, marking) -> {
-            if (held.get(member).get(marking) && !isHeld(some.members.get(member).goal, member, marking)) {
+            if (held.get(member).get(marking) && !isHeld(some.members.get(member), member, marking)) {
                 held.get(member).clear(marking);
                 dropped.push(marking);
                 dropped.push(member);
@@ -168,15 +174,20 @@ final class Game {
     private BitSet candidatesOf(Hold own) {
         BitSet candidates =
                 (BitSet) arena.stoppedBy.getOrDefault(own.place, new BitSet()).clone();
-        candidates.and(through.get(own.goal));
+        candidates.or(arena.waitingOn.getOrDefault(own.place, new BitSet()));
+ candidates.and(through.get(own.goal));
         candidates.andNot(won.get(own.goal));
         return candidates;
     }
 
-    private boolean isHeld(int ownGoal, int ownHold, int marking) {
-        goal = ownGoal;
-        hold = ownHold;
-        return runsByItself(marking) && (eachNaturalGroupWins(marking) || hasWinningOption(marking, true));
+    private boolean isHeld(Hold own, int index, int marking) {
+        goal = own.goal;
+        hold = index;
+        BitSet stopped = arena.stoppedBy.get(own.place);
+        return runsByItself(marking)
+                && (eachNaturalGroupWins(marking) || hasWinningOption(marking, isSureAndNatural))
+                && ((stopped != null && stopped.get(marking))
+                        || hasWinningOption(marking, edge -> graph.isLate(edge) && graph.move(edge).waitsOn() == own.place));
     }
 
     private boolean eachNaturalGroupWins(int marking) {
@@ -187,16 +198,16 @@ final class Game {
                 edge -> graph.move(edge).natural());
     }
 
-    private boolean hasWinningOption(int marking, boolean onlyNatural) {
+    private boolean hasWinningOption(int marking, IntPredicate usable) {
         int last = graph.firstEdge(marking + 1);
         for (int edge = graph.firstEdge(marking), end; edge < last; edge = end) {
             CoverMove move = graph.move(edge);
             end = edge + 1;
-            if (graph.isSure(edge) && move.change() == null) {
+            if (usable.test(edge) && move.change() == null) {
                 while (end < last && graph.move(end).option() == move.option()) {
                     end++;
                 }
-                if ((move.natural() || !onlyNatural) && eachGroupWins(marking, edge, end, _ -> true)) {
+                if ( eachGroupWins(marking, edge, end, _ -> true)) {
                     return true;
                 }
             }

@@ -1,5 +1,9 @@
 package org.reachline.proof.cover;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -16,8 +20,8 @@ import org.reachline.proof.cover.CoverTransition.Start;
 /**
  * Asks for the {@link Automaton} of the one station that a cover has exactly, over all the cover's facts and signals.
  *
- * <p>A switch that keeps all the station's clocks is not visible. Any other restarts the automaton's clock. It keeps the phase if it
- * keeps the station's places, and otherwise leads to the target's declared one.
+ * <p>A switch that does not keep the station leads to the target's declared phase. Any other keeps the phase. It restarts the automaton's
+ * clock only in the phases in which some such switch may restart a running clock of the station.
  *
  * @param mostPhases the search gives up if there are more
  */
@@ -31,7 +35,12 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
     public Automaton answer(CoverSearch search) {
         CoverGraph graph = search.newGraph(0);
         Recorder recorder = new Recorder(graph, mostPhases);
-        search.run(graph, recorder);
+        for (int before = -1; before != recorder.restarting.size(); ) {
+            before = recorder.restarting.size();
+            recorder.forgetTimes();
+            search.forgetZones();
+            search.run(graph, recorder);
+        }
         return PhaseMerger.merge(recorder.automaton());
     }
 
@@ -56,6 +65,13 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
 
         private final List<Map<Passage, int[]>> windows = new ArrayList<>();
 
+        /** By mode, each phase with the inputs that may move no token in it. */
+        private final List<Set<Idling>> idling = new ArrayList<>();
+
+        private final Set<Phase> restarting = new HashSet<>();
+
+        private record Idling(Phase phase, Label label) {}
+
         private record Phase(BitSet facts, Label last) {}
 
         /** Its label is that of its target. */
@@ -65,7 +81,12 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
             this.graph = graph;
             this.mostPhases = mostPhases;
             tags.put(labels.getFirst(), NO_LABEL);
+        }
+
+        void forgetTimes() {
+            List.of(stays, windows, idling).forEach(List::clear);
             graph.net.modes().forEach(_ -> {
+                idling.add(new HashSet<>());
                 stays.add(new HashMap<>());
                 windows.add(new HashMap<>());
             });
@@ -99,12 +120,22 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
                 if (change.kept().isEmpty()) {
                     return NO_LABEL | RESTART;
                 }
-                return change.kept().equals(change.keptClocks()) ? tag : tag | RESTART;
+                if (change.kept().equals(change.keptClocks())) {
+                    return tag;
+                }
+                if (Arrays.stream(graph.deadlines(source).places).anyMatch(move.restarts()::get)) {
+                    restarting.add(phaseOf(source, tag));
+                }
+                return restarting.contains(phaseOf(source, tag)) ? tag | RESTART : tag;
             }
-            if (move.signals().isEmpty() && factsOf(source).equals(factsOf(target))) {
+            if (isIdle(move) || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
                 return tag;
             }
             return RESTART | tagsOfMoves.computeIfAbsent(move.id(), _ -> tagOf(move));
+        }
+
+        private boolean isIdle(CoverMove step) {
+            return step.ownStart() == Start.FORCED && step.restarts().previousSetBit(graph.net.placeCount() - 1) < 0;
         }
 
         private int tagOf(CoverMove step) {
@@ -116,7 +147,9 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
 
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            if (move.change() == null && (after & RESTART) != 0) {
+            if (move.change() == null && isIdle(move) && !move.signals().isEmpty()) {
+                idling.get(graph.mode(source)).add(new Idling(phaseOf(source, tag), new Label(Start.FORCED, move.signals())));
+            } else if (move.change() == null && (after & RESTART) != 0) {
                 int[] window = windows.get(graph.mode(source))
                         .computeIfAbsent(new Passage(phaseOf(source, tag), phaseOf(target, after)), _ ->
                                 new int[] {Automaton.UNBOUNDED, 0});
@@ -147,8 +180,9 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
             List<Phase> all = new ArrayList<>(declared);
             stays.forEach(own -> all.addAll(own.keySet()));
             List<Phase> phases = all.stream().distinct().sorted(PHASES).toList();
-            return new Automaton(
-                    phases.stream().map(Phase::facts).toList(),
+            BitSet restarted = new BitSet();
+            restarting.stream().filter(phases::contains).forEach(phase -> restarted.set(phases.indexOf(phase)));
+            return new Automaton(phases.stream().map(Phase::facts).toList(), restarted,
                     IntStream.range(0, stays.size())
                             .mapToObj(mode -> new Automaton.Part(
                                     phases.indexOf(declared.get(mode)),
@@ -160,14 +194,17 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         }
 
         private List<Arc> arcsOf(int mode, List<Phase> phases) {
-            return windows.get(mode).entrySet().stream()
+            Stream<Arc> moving = windows.get(mode).entrySet().stream()
                     .map(entry -> new Arc(
                             phases.indexOf(entry.getKey().source()),
                             phases.indexOf(entry.getKey().target()),
                             entry.getKey().target().last(),
                             entry.getValue()[0],
-                            entry.getValue()[1]))
-                    .sorted(Comparator.comparingInt(Arc::source).thenComparingInt(Arc::target))
+                            entry.getValue()[1], false));
+            Stream<Arc> idle = idling.get(mode).stream()
+                    .map(own -> new Arc(phases.indexOf(own.phase), phases.indexOf(own.phase), own.label, 0, Automaton.UNBOUNDED, true));
+            return Stream.concat(moving, idle)
+                    .sorted(Comparator.comparingInt(Arc::source).thenComparingInt(Arc::target).thenComparing(Arc::label, LABELS))
                     .toList();
         }
     }

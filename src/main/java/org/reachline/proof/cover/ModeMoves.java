@@ -70,7 +70,7 @@ final class ModeMoves {
     }
 
     private static Transition transitionOf(CoverTransition own, List<Take> takes, List<Put> puts) {
-        boolean fallsDue = own.start() == Start.DUE && own.origin() == Origin.EXACT;
+        boolean fallsDue = own.start() == Start.DUE && (own.origin() == Origin.EXACT || own.origin() == Origin.DEADLINE);
         return new Transition(
                 "",
                 takes,
@@ -147,8 +147,7 @@ final class ModeMoves {
                                 .toArray(),
                         taken.stream().toArray()),
                 single && own.get(starters.getFirst()).start() == Start.DUE,
-                ownStartOf(starters),
-                option,
+                ownStartOf(starters), option, option == NO_OPTION ? CoverQuery.NONE : waitedPlaceOf(option),
                 single && members.size() == withTwins.size()
                         ? groupOf(starters.getFirst(), option, members, windows)
                         : groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
@@ -167,16 +166,27 @@ final class ModeMoves {
     private int optionOf(int starter) {
         CoverTransition own = mode.transitions().get(starter);
         if (own.origin() == Origin.EXACT) {
-            return net.timedTakes(starter).length == 0 ? starter : NO_OPTION;
+            Take[] windows = net.timedTakes(starter);
+            boolean staysOpen = own.start() == Start.ANYTIME && windows.length == 1 && !windows[0].hasDeadline();
+            return windows.length == 0 || staysOpen ? starter : NO_OPTION;
         }
         return own.option() == NO_OPTION ? NO_OPTION : mode.transitions().size() + own.option();
     }
 
-    /** Whether every real state with a marking has a step that starts as a move does, without a wait. */
+    private int waitedPlaceOf(int option) {
+        int ofInterface = option - mode.transitions().size();
+        if (ofInterface >= 0) {
+            return mode.options().get(ofInterface).waitsOn();
+        }
+        Take[] windows = net.timedTakes(option);
+        return windows.length == 0 ? CoverQuery.NONE : windows[0].place();
+    }
+
+    /** Whether every real state with a marking has a step that starts as a move does, once any place that it waits on has rested long enough. */
     boolean isSure(CoverMove step, int[] marking) {
         int ofInterface = step.option() - mode.transitions().size();
         return step.option() != NO_OPTION
-                && (ofInterface < 0 || mode.options().get(ofInterface).holds(marking));
+                && (ofInterface < 0 || mode.options().get(ofInterface).enabled().holds(marking));
     }
 
     private Start ownStartOf(List<Integer> starters) {
@@ -220,8 +230,7 @@ final class ModeMoves {
                 new int[0],
                 true,
                 false,
-                Start.FORCED,
-                NO_OPTION,
+                Start.FORCED, NO_OPTION, CoverQuery.NONE,
                 groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
                 change);
         all.add(move);

@@ -38,6 +38,9 @@ final class ModeStepper implements StepRelation.Visitor {
 
     private final Map<IntArrayList, MarkingClocks> deadlines = new HashMap<>();
     private final IntArrayList enabled = new IntArrayList();
+    /** Those of the enabled transitions that can fire. */
+    private final IntArrayList starters = new IntArrayList();
+
     private final IntArrayList key = new IntArrayList();
     private final List<CoverMove> found = new ArrayList<>();
 
@@ -64,11 +67,16 @@ final class ModeStepper implements StepRelation.Visitor {
                 enabled.add(starter);
             }
         }
+        starters.clear();
+        for (int index = 0; index < enabled.size(); index++) {
+            if (moves.mode.transitions().get(enabled.getInt(index)).origin() != CoverTransition.Origin.DEADLINE) {
+                starters.add(enabled.getInt(index));
+            }
+        }
         if (net.concurrent()) {
             extend(new int[0], 0);
         } else {
-            for (int index = 0; index < enabled.size(); index++) {
-                addStepsOf(enabled.getInt(index));
+            for (int index = 0; index < starters.size(); index++) { addStepsOf(starters.getInt(index));
             }
         }
         found.sort(BY_CHOICE);
@@ -93,9 +101,9 @@ final class ModeStepper implements StepRelation.Visitor {
     }
 
     private void extend(int[] start, int next) {
-        for (int index = next; index < enabled.size(); index++) {
+        for (int index = next; index < starters.size(); index++) {
             int[] longer = Arrays.copyOf(start, start.length + 1);
-            longer[start.length] = enabled.getInt(index);
+            longer[start.length] = starters.getInt(index);
             int before = found.size();
             relation.visitSteps(longer, this);
             if (found.size() > before) {

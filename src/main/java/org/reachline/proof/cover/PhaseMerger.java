@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,8 +29,9 @@ final class PhaseMerger {
         IntStream.range(0, classes.length)
                 .filter(phase -> classes[phase] == firsts.size())
                 .forEach(firsts::add);
-        return new Automaton(
-                firsts.stream().map(whole.phases()::get).toList(),
+        BitSet restarting = new BitSet();
+        whole.restarting().stream().forEach(phase -> restarting.set(classes[phase]));
+        return new Automaton(firsts.stream().map(whole.phases()::get).toList(), restarting,
                 whole.modes().stream()
                         .map(part -> new Automaton.Part(
                                 classes[part.declared()],
@@ -43,7 +45,7 @@ final class PhaseMerger {
     private static List<?> signatureOf(int phase, Automaton whole, int[] classes) {
         return List.of(
                 classes[phase],
-                whole.phases().get(phase),
+                whole.phases().get(phase), whole.restarting().get(phase),
                 whole.modes().stream()
                         .map(part -> List.of(part.caps().get(phase), Set.copyOf(arcsFrom(phase, 0, part, classes))))
                         .toList());
@@ -52,7 +54,7 @@ final class PhaseMerger {
     private static List<Arc> arcsFrom(int phase, int newSource, Automaton.Part part, int[] classes) {
         return part.arcs().stream()
                 .filter(arc -> arc.source() == phase)
-                .map(arc -> new Arc(newSource, classes[arc.target()], arc.label(), arc.earliest(), arc.latest()))
+                .map(arc -> new Arc(newSource, classes[arc.target()], arc.label(), arc.earliest(), arc.latest(), arc.isIdle()))
                 .distinct()
                 .sorted(Comparator.comparingInt(Arc::target))
                 .toList();

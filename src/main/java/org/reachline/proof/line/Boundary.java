@@ -1,5 +1,6 @@
 package org.reachline.proof.line;
 
+import org.reachline.proof.cover.Logic;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -28,6 +29,10 @@ public record Boundary(
                 .forEach(condition -> condition.forEachPart(part -> {
                     if (isAlone(part.stations(), station.index())) {
                         more.add(positive(part.formula()));
+                    } else {
+                        part.formula().places()
+                                .filter(place -> line.stationOf(place) == station.index() && line.bounds().isSafe(place))
+                                .forEach(place -> more.add(Logic.marked(place)));
                     }
                 }));
         Set<Fires> further = new LinkedHashSet<>(outputs);

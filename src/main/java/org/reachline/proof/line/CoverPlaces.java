@@ -1,5 +1,8 @@
 package org.reachline.proof.line;
 
+import org.reachline.proof.cover.Automaton;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,10 +16,12 @@ import org.reachline.proof.cover.Logic;
 
 /**
  * The places of a cover, and the line's conditions in their terms. An exact station brings its own places. An interface brings one for each
- * phase, and then one for each observable, which is marked while that holds. Immutable.
+ * phase, and then one for each observable, which is marked while that holds. If some of its edges leave its phase alone, one more place lets only one edge fire in a step. Immutable.
  */
 final class CoverPlaces {
     private static final int OF_INTERFACE = -1;
+ private static final int MISSING = -1;
+ private static final int MOST_UNKNOWN_TESTS = 10;
 
     final StationLine line;
     final BitSet exact;
@@ -59,7 +64,7 @@ final class CoverPlaces {
         return face == null
                 ? station.placeCount()
                 : face.automaton().phases().size()
-                        + face.boundary().observables().size();
+                        + face.boundary().observables().size() + (face.automaton().hasIdleArcs() ? 1 : 0);
     }
 
     List<Integer> tokenLimits(boolean generous) {
@@ -84,6 +89,11 @@ final class CoverPlaces {
         return phasePlace(station, interfaceOf(station).automaton().phases().size() + observable);
     }
 
+    /** Returns the place that each edge of an interface with idle arcs takes from and fills again. */
+    int turnPlace(int station) {
+        return observablePlace(station, interfaceOf(station).boundary().observables().size());
+    }
+
     List<Integer> declaredTokens(int mode) {
         List<Integer> tokens = new ArrayList<>(Collections.nCopies(linePlaces.size(), 0));
         ModeOfLine own = line.mode(mode);
@@ -95,6 +105,9 @@ final class CoverPlaces {
             } else {
                 int phase = interfaceOf(index).in(mode).declared();
                 tokens.set(phasePlace(index, phase), 1);
+                if (interfaceOf(index).automaton().hasIdleArcs()) {
+                    tokens.set(turnPlace(index), 1);
+                }
                 interfaceOf(index).automaton().phases().get(phase).stream()
                         .forEach(observable -> tokens.set(observablePlace(index, observable), 1));
             }
@@ -140,6 +153,11 @@ final class CoverPlaces {
                         .forEach(offset -> kept.set(first + offset));
             } else if (!clocks || change.keepsClocksOf(station)) {
                 kept.set(first, first + sizeOf(station));
+            } else {
+                Automaton automaton = interfaceOf(station.index()).automaton();
+                IntStream.range(0, automaton.phases().size())
+                        .filter(phase -> !automaton.restarting().get(phase))
+                        .forEach(phase -> kept.set(first + phase));
             }
         });
         return kept;
@@ -165,10 +183,45 @@ final class CoverPlaces {
             case LineCondition.Part(BitSet stations, Formula formula) ->
                 stations.cardinality() == 1
                         ? bound(stations.nextSetBit(0), formula, may)
-                        : stations.stream().allMatch(exact::get)
-                                ? Logic.renumber(formula, this::placeOf)
-                                : Logic.constant(may);
+                        : boundOfSeveral(formula, may);
         };
+    }
+
+    /** Returns where a guard over the line's places holds for each value of each of its tests of missing stations. */
+    Formula surelyWhateverIsMissing(Formula guard) {
+        Set<Formula.Comparison> unknown = new LinkedHashSet<>();
+        Formula rest = Logic.replace(guard, test -> {
+            if (test.places().anyMatch(place -> !inside.get(line.stationOf(place)))) {
+                unknown.add(test);
+            }
+            return test;
+        });
+        if (unknown.size() > MOST_UNKNOWN_TESTS) {
+            return Logic.FALSE;
+        }
+        for (Formula.Comparison test : unknown) {
+            rest = Logic.and(
+                    Logic.replace(rest, other -> other.equals(test) ? Logic.TRUE : other),
+                    Logic.replace(rest, other -> other.equals(test) ? Logic.FALSE : other));
+        }
+        return bound(LineCondition.of(rest, line::stationOf), false);
+    }
+
+    /** A comparison of several stations is known if each of its places is exact, or holds one token at most and is observed. */
+    private Formula boundOfSeveral(Formula formula, boolean may) {
+        return formula.places().allMatch(place -> standInOf(place) != MISSING)
+                ? Logic.renumber(formula, this::standInOf)
+                : Logic.constant(may);
+    }
+
+    private int standInOf(int linePlace) {
+        int station = line.stationOf(linePlace);
+        StationInterface face = interfaces.get(station);
+        if (face == null) {
+            return exact.get(station) ? placeOf(linePlace) : MISSING;
+        }
+        int observable = face.boundary().observables().indexOf(Logic.marked(linePlace));
+        return observable >= 0 && line.bounds().isSafe(linePlace) ? observablePlace(station, observable) : MISSING;
     }
 
     /** The same for a formula that reads one station. */

@@ -1,5 +1,8 @@
 package org.reachline.proof.line;
 
+import java.util.OptionalInt;
+import org.reachline.proof.cover.CoverQuery;
+import org.reachline.proof.cover.CoverMode;
 import static org.reachline.proof.cover.CoverTransition.NO_OPTION;
 
 import com.google.common.base.Suppliers;
@@ -23,11 +26,11 @@ import org.reachline.proof.cover.Logic;
 
 /**
  * Writes the interfaces of one mode of a cover as transitions. An interface is no plain net: its edges are never due. Only its caps stop
- * time, and the instant transitions of the station that are surely enabled. Use once, on one thread.
+ * time, and the tracked transitions of the station that surely are due. Use once, on one thread.
  */
 final class InterfaceEdges {
     final SortedMap<Integer, Integer> caps = new TreeMap<>();
-    final List<Formula> options = new ArrayList<>();
+    final List<CoverMode.Option> options = new ArrayList<>();
     /** Where a tracked transition is surely due. */
     final List<Formula> urgent = new ArrayList<>();
     /** The phases that their stations are never in, in this mode. */
@@ -102,24 +105,75 @@ final class InterfaceEdges {
 
         private void addOption(int signal, int tracked) {
             Transition real = mode.net().transitions().get(tracked);
-            if (real.spontaneous()
-                    && real.takes().stream().allMatch(take -> take.earliest() == 0 && !take.hasDeadline())) {
-                Formula enabled = Logic.and(
-                        places.bound(places.line.hasTokens(modeIndex, tracked), false),
-                        places.bound(mode.guards().get(tracked), false));
+            if (!real.spontaneous()) {
+                return;
+            }
+            Formula enabled = Logic.and(
+                    places.bound(places.line.hasTokens(modeIndex, tracked), false),
+                    places.bound(mode.guards().get(tracked), false));
+            if (ModeTransitions.isInstant(real)) {
                 optionOf.put(signal, options.size());
-                options.add(enabled);
+                options.add(new CoverMode.Option(enabled, CoverQuery.NONE));
                 if (real.fallsDue()) {
                     urgent.add(enabled);
+                }
+            } else {
+                observableOfTimer(real).ifPresent(observable -> {
+                    if (real.fallsDue()) {
+                        addDeadlines(observable, real.takes().getFirst().earliest(), enabled);
+                    } else {
+                        optionOf.put(signal, options.size());
+                        options.add(new CoverMode.Option(enabled, places.observablePlace(station, observable)));
+                    }
+                });
+            }
+        }
+
+        /**
+         * Takes a transition with one arc whose window opens late and stays open. Returns the observable of that place, if each step that
+         * restarts its clock changes that, and so is visible.
+         */
+        private OptionalInt observableOfTimer(Transition real) {
+            if (real.takes().size() != 1 || real.takes().getFirst().hasDeadline()) {
+                return OptionalInt.empty();
+            }
+            int own = real.takes().getFirst().place();
+            int place = mode.linePlaces()[own];
+            int observable = face.boundary().observables().indexOf(Logic.marked(place));
+            boolean refills = mode.transitionsOf().get(station).stream()
+                    .map(mode.net().transitions()::get)
+                    .anyMatch(other -> other.takes().stream().anyMatch(take -> take.place() == own)
+                            && other.puts().stream().anyMatch(put -> put.place() == own));
+            return observable >= 0 && places.line.bounds().isSafe(place) && !refills
+                    ? OptionalInt.of(observable)
+                    : OptionalInt.empty();
+        }
+
+        /** The timer has run for at least as long as the interface's clock. */
+        private void addDeadlines(int observable, long delay, Formula enabled) {
+            for (int phase = 0; phase < part.caps().size(); phase++) {
+                if (face.automaton().phases().get(phase).get(observable) && part.caps().get(phase) > delay) {
+                    Take wait = new Take(places.phasePlace(station, phase), 1, delay, Take.INFINITY);
+                    transitions.add(() -> CoverTransition.deadline(List.of(wait), enabled));
                 }
             }
         }
 
         private CoverTransition edgeOf(Automaton.Arc arc) {
             long latest = arc.latest() >= part.caps().get(arc.source()) ? Take.INFINITY : arc.latest();
-            List<Take> takes = new ArrayList<>(
-                    List.of(new Take(places.phasePlace(station, arc.source()), 1, arc.earliest(), latest)));
-            List<Put> puts = new ArrayList<>(List.of(new Put(places.phasePlace(station, arc.target()), 1)));
+            List<Take> takes = new ArrayList<>();
+            List<Put> puts = new ArrayList<>();
+            List<Formula> guards = new ArrayList<>();
+            if (arc.isIdle()) {
+                guards.add(Logic.marked(places.phasePlace(station, arc.source())));
+            } else {
+                takes.add(new Take(places.phasePlace(station, arc.source()), 1, arc.earliest(), latest));
+                puts.add(new Put(places.phasePlace(station, arc.target()), 1));
+            }
+            if (face.automaton().hasIdleArcs()) {
+                takes.add(new Take(places.turnPlace(station), 1, 0, Take.INFINITY));
+                puts.add(new Put(places.turnPlace(station), 1));
+            }
             BitSet before = face.automaton().phases().get(arc.source());
             BitSet after = face.automaton().phases().get(arc.target());
             for (int index = 0; index < Math.max(before.length(), after.length()); index++) {
@@ -132,7 +186,6 @@ final class InterfaceEdges {
             Start start = arc.label().start();
             BitSet label = arc.label().signals();
             BitSet inputs = new BitSet();
-            List<Formula> guards = new ArrayList<>();
             int option = NO_OPTION;
             for (int signal = label.nextSetBit(0);
                     signal >= 0 && signal < firstOutput;

@@ -59,8 +59,44 @@ final class ModeTransitions {
         }
         if (!may.equals(must)) {
             own.add(add(() -> standIn(real, Logic.and(may, Logic.not(must)), Origin.DOUBTFUL)));
+            addDeadline(real, must);
         }
         standIns.put(real, own);
+    }
+
+    /** A timer that runs while an unknown condition holds is often left at once if that fails. So its place is left in time either way. */
+    private void addDeadline(int real, Formula must) {
+        Transition timed = mode.net().transitions().get(real);
+        if (!timed.fallsDue() || isInstant(timed)) {
+            return;
+        }
+        List<Formula> ways = new ArrayList<>(List.of(mode.guards().get(real).whole()));
+        for (int other : mode.transitionsOf().get(mode.stationOf()[real])) {
+            Transition rival = mode.net().transitions().get(other);
+            if (rival.fallsDue() && isInstant(rival) && rival.takes().stream().allMatch(take -> takesAtLeast(timed, take))) {
+                ways.add(mode.guards().get(other).whole());
+            }
+        }
+        Formula anyWay = ways.size() == 1 ? must : places.surelyWhateverIsMissing(Logic.join(false, ways));
+        if (!anyWay.equals(must) && !anyWay.equals(Logic.FALSE)) {
+            add(() -> CoverTransition.deadline(takesOf(timed), anyWay));
+        }
+    }
+
+    static boolean isInstant(Transition transition) {
+        return transition.takes().stream().allMatch(take -> take.earliest() == 0 && !take.hasDeadline());
+    }
+
+    private static boolean takesAtLeast(Transition transition, Take other) {
+        return transition.takes().stream().anyMatch(take -> take.place() == other.place() && take.weight() >= other.weight());
+    }
+
+    private List<Take> takesOf(Transition transition) {
+        List<Take> takes = new ArrayList<>(transition.takes().size());
+        for (Take take : transition.takes()) {
+            takes.add(new Take(placeOf(take.place()), take.weight(), take.earliest(), take.latest()));
+        }
+        return takes;
     }
 
     private List<Integer> addOuter(int real) {
@@ -80,12 +116,9 @@ final class ModeTransitions {
 
     private CoverTransition standIn(int real, Formula guard, Origin origin) {
         Transition transition = mode.net().transitions().get(real);
-        List<Take> takes = new ArrayList<>(transition.takes().size());
-        List<Put> puts = new ArrayList<>(transition.puts().size());
+        List<Take> takes = origin == Origin.OUTER ? List.of() : takesOf(transition);
+ List<Put> puts = new ArrayList<>(transition.puts().size());
         if (origin != Origin.OUTER) {
-            for (Take take : transition.takes()) {
-                takes.add(new Take(placeOf(take.place()), take.weight(), take.earliest(), take.latest()));
-            }
             transition.puts().forEach(put -> puts.add(new Put(placeOf(put.place()), put.weight())));
         }
         List<List<Integer>> triggers = new ArrayList<>(transition.triggers().size());

@@ -102,8 +102,11 @@ public final class StationLine {
     public LineCondition condition(int mode, Formula formula) {
         ModeOfLine own = modes.get(mode);
         Formula renumbered = Logic.renumber(formula, place -> own.linePlaces()[place]);
-        return LineCondition.of(
-                Logic.replace(renumbered, test -> simplified(test, own)), place -> stationOfPlace[place]);
+        return LineCondition.of(Logic.replace(renumbered, test -> simplified(test, own)), this::stationOf);
+    }
+
+    int stationOf(int place) {
+        return stationOfPlace[place];
     }
 
     private Formula simplified(Formula.Comparison test, ModeOfLine mode) {

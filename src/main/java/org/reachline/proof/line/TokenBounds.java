@@ -85,6 +85,11 @@ public final class TokenBounds {
         return generous && !bounded.get(place) ? Math.max(limits[place], COUNTER_LIMIT) : limits[place];
     }
 
+    /** Whether a place, and all that arcs join to it, never hold more than one token between them. */
+    boolean isSafe(int place) {
+        return bounded.get(place) && limits[place] <= 1;
+    }
+
     public boolean isBounded(Station station) {
         return bounded.nextClearBit(station.firstPlace()) >= station.endPlace();
     }

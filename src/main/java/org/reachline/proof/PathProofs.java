@@ -85,9 +85,9 @@ final class PathProofs {
     }
 
     private Rung alone(int station) {
-        BitSet own = new BitSet();
-        own.set(station);
-        return new Rung("one station alone", own, own, PathQuery.MANY_ZONES, effort.sliceWork);
+        BitSet slice = (BitSet) cluster.rungs.freezing.clone();
+        slice.set(station);
+        return new Rung("one station alone", slice, slice, PathQuery.MANY_ZONES, effort.sliceWork);
     }
 
     private boolean isWanted(PathGoal goal) {

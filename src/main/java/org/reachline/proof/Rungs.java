@@ -19,6 +19,9 @@ final class Rungs {
 
     final BitSet stations = new BitSet();
 
+    /** Those that the guards of urgent switches read. In a slice without them, time may be frozen anywhere. */
+    final BitSet freezing = new BitSet();
+
     private final BitSet composite = new BitSet();
     /** By station, those that its guards read, and those that send it events. */
     private final List<BitSet> reads;
@@ -30,6 +33,10 @@ final class Rungs {
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         modes.stream().map(line::mode).forEach(this::add);
+        modes.stream()
+                .flatMap(mode -> line.switchesFrom(mode).stream())
+                .filter(change -> change.declared().urgent())
+                .forEach(change -> freezing.or(change.guard().readStations()));
         stations.stream()
                 .filter(index -> line.stations().get(index).composite())
                 .forEach(composite::set);
@@ -62,9 +69,14 @@ final class Rungs {
 
     List<Rung> slices(BitSet exact, BitSet own, Effort effort) {
         Set<BitSet> slices = new LinkedHashSet<>();
+        slices.add(own);
+        BitSet withFreezing = (BitSet) own.clone();
+        withFreezing.or(freezing);
+        slices.add(withFreezing);
         grow(own, List.of(reads), slices);
         slices.add(withNeighbours(own, List.of(drivers)));
         grow(own, List.of(reads, drivers), slices);
+        grow(withFreezing, List.of(reads, drivers), slices);
         List<Rung> rungs = new ArrayList<>();
         for (BitSet slice : slices) {
             boolean alone = slice.equals(own);

@@ -96,8 +96,8 @@ final class ModeCluster {
     private Set<LineSwitch> findLoopingSwitches() {
         return modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
-                .filter(change ->
-                        change.declared().urgent() && new ZenoProof(line, List.of()).mayFollowAtOnce(change, line.switches()))
+                .filter(change -> change.declared().urgent()
+                        && new ZenoProof(line, List.of()).mayFollowAtOnce(change, line.switches()))
                 .collect(Collectors.toSet());
     }
 

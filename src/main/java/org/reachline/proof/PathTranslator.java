@@ -152,7 +152,10 @@ final class PathTranslator {
 
     /** No path avoids the end for ever, and none meets a state with neither side before it. */
     private PathFormula mustReach(StateFormula through, StateFormula end) {
-        if (!time.rulesOutInstantLoops(cluster.modes, change -> goal.takesSwitches() && change.keepsAnything(), goal.scope.fairness().rare())) {
+        if (!time.rulesOutInstantLoops(
+                cluster.modes,
+                change -> goal.takesSwitches() && change.keepsAnything(),
+                goal.scope.fairness().rare())) {
             return new PathFormula.Unknown();
         }
         PathFormula comes =

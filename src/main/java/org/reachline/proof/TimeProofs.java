@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.model.StateFormula.Fires;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.StationLine;
 import org.reachline.semantics.warning.TimeLockProof;
@@ -65,9 +65,10 @@ final class TimeProofs {
         }
         return loopFree.computeIfAbsent(
                 List.of(modes, switches, rare),
-                _ -> new ZenoProof(line, rare).areRuledOut(
-                        modes,
-                        switches.stream().mapToObj(line.switches()::get).toList()));
+                _ -> new ZenoProof(line, rare)
+                        .areRuledOut(
+                                modes,
+                                switches.stream().mapToObj(line.switches()::get).toList()));
     }
 
     private boolean hasTimers(int mode) {

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.model.StateFormula.Fires;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +14,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Location;
 import org.reachline.model.Place;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
@@ -43,7 +43,7 @@ final class UnitedNet {
             String name, List<Take> takes, List<Put> puts, Formula guard, boolean forced, boolean delayed) {}
 
     /** @param rare transitions that a path has stopped firing, which count as delayed */
- UnitedNet(StationLine line, Collection<Integer> modes, List<Fires> rare) {
+    UnitedNet(StationLine line, Collection<Integer> modes, List<Fires> rare) {
         leastTokens = new int[line.placeCount()];
         mostTokens = new int[line.placeCount()];
         Arrays.fill(leastTokens, Integer.MAX_VALUE);

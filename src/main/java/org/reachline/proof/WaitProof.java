@@ -71,7 +71,9 @@ final class WaitProof {
     }
 
     void prove(Effort effort, TimeProofs time) {
-        if (properties.isEmpty() || !time.rulesOutInstantLoops(cluster.modes, family::carries, family.fairness().rare())) {
+        if (properties.isEmpty()
+                || !time.rulesOutInstantLoops(
+                        cluster.modes, family::carries, family.fairness().rare())) {
             return;
         }
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);

@@ -1,12 +1,12 @@
 package org.reachline.proof;
 
-import org.reachline.model.StateFormula.Fires;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.ordering.StrongParts;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.StationLine;

@@ -39,7 +39,9 @@ record CoverMove(
         boolean matches,
         boolean natural,
         Start ownStart,
-        int option, int waitsOn, int group,
+        int option,
+        int waitsOn,
+        int group,
         @Nullable CoverSwitch change) {
     boolean isExit() {
         return change != null && change.target() == CoverSwitch.EXIT;

@@ -113,9 +113,8 @@ final class CoverStructure {
             addFormula(part(mode, "frozen"), mayBeFrozen);
             addFormula(part(mode, "impossible"), impossible);
             part(mode, "time diverges", timeDiverges);
-            int[] optionVertices = options.stream()
-                    .mapToInt(option -> addOption(mode, option))
-                    .toArray();
+            int[] optionVertices =
+                    options.stream().mapToInt(option -> addOption(mode, option)).toArray();
             int[] own =
                     transitions.stream().mapToInt(_ -> part(mode, "transition")).toArray();
             IntStream.range(0, own.length)

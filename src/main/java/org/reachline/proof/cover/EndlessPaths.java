@@ -125,7 +125,11 @@ final class EndlessPaths {
         return signals.stream()
                 .anyMatch(signal -> arena.anyEdge(
                         marking,
-                        edge -> (graph.isSure(edge) || (graph.isLate(edge) && !restarted.get(graph.move(edge).waitsOn()))) && graph.move(edge).has(signal)
+                        edge -> (graph.isSure(edge)
+                                        || (graph.isLate(edge)
+                                                && !restarted.get(
+                                                        graph.move(edge).waitsOn())))
+                                && graph.move(edge).has(signal)
                                 && !arena.anyEdge(
                                         marking,
                                         other -> arena.isTaken(other)

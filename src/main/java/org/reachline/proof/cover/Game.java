@@ -34,8 +34,8 @@ final class Game {
     private final CoverGraph graph;
     private final Orbit<CanReach> goals;
     private final boolean switching;
- private final IntPredicate isSure;
- private final IntPredicate isSureAndNatural;
+    private final IntPredicate isSure;
+    private final IntPredicate isSureAndNatural;
 
     /** By goal. */
     private final List<BitSet> through;
@@ -62,8 +62,8 @@ final class Game {
         this.goals = goals;
         this.switching = switching;
         graph = arena.graph;
- isSure = graph::isSure;
- isSureAndNatural = edge -> graph.isSure(edge) && graph.move(edge).natural();
+        isSure = graph::isSure;
+        isSureAndNatural = edge -> graph.isSure(edge) && graph.move(edge).natural();
         through = goals.members.stream().map(CanReach::through).map(surely).toList();
         signals = goals.members.stream()
                 .map(member -> Ints.toArray(member.signals()))
@@ -175,7 +175,7 @@ final class Game {
         BitSet candidates =
                 (BitSet) arena.stoppedBy.getOrDefault(own.place, new BitSet()).clone();
         candidates.or(arena.waitingOn.getOrDefault(own.place, new BitSet()));
- candidates.and(through.get(own.goal));
+        candidates.and(through.get(own.goal));
         candidates.andNot(won.get(own.goal));
         return candidates;
     }
@@ -187,7 +187,9 @@ final class Game {
         return runsByItself(marking)
                 && (eachNaturalGroupWins(marking) || hasWinningOption(marking, isSureAndNatural))
                 && ((stopped != null && stopped.get(marking))
-                        || hasWinningOption(marking, edge -> graph.isLate(edge) && graph.move(edge).waitsOn() == own.place));
+                        || hasWinningOption(
+                                marking,
+                                edge -> graph.isLate(edge) && graph.move(edge).waitsOn() == own.place));
     }
 
     private boolean eachNaturalGroupWins(int marking) {
@@ -207,7 +209,7 @@ final class Game {
                 while (end < last && graph.move(end).option() == move.option()) {
                     end++;
                 }
-                if ( eachGroupWins(marking, edge, end, _ -> true)) {
+                if (eachGroupWins(marking, edge, end, _ -> true)) {
                     return true;
                 }
             }

@@ -1,18 +1,18 @@
 package org.reachline.proof.cover;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.proof.cover.Automaton.Arc;
 import org.reachline.proof.cover.Automaton.Label;
 import org.reachline.proof.cover.CoverTransition.Start;
@@ -148,7 +148,8 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
             if (move.change() == null && isIdle(move) && !move.signals().isEmpty()) {
-                idling.get(graph.mode(source)).add(new Idling(phaseOf(source, tag), new Label(Start.FORCED, move.signals())));
+                idling.get(graph.mode(source))
+                        .add(new Idling(phaseOf(source, tag), new Label(Start.FORCED, move.signals())));
             } else if (move.change() == null && (after & RESTART) != 0) {
                 int[] window = windows.get(graph.mode(source))
                         .computeIfAbsent(new Passage(phaseOf(source, tag), phaseOf(target, after)), _ ->
@@ -182,7 +183,9 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
             List<Phase> phases = all.stream().distinct().sorted(PHASES).toList();
             BitSet restarted = new BitSet();
             restarting.stream().filter(phases::contains).forEach(phase -> restarted.set(phases.indexOf(phase)));
-            return new Automaton(phases.stream().map(Phase::facts).toList(), restarted,
+            return new Automaton(
+                    phases.stream().map(Phase::facts).toList(),
+                    restarted,
                     IntStream.range(0, stays.size())
                             .mapToObj(mode -> new Automaton.Part(
                                     phases.indexOf(declared.get(mode)),
@@ -200,11 +203,20 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
                             phases.indexOf(entry.getKey().target()),
                             entry.getKey().target().last(),
                             entry.getValue()[0],
-                            entry.getValue()[1], false));
+                            entry.getValue()[1],
+                            false));
             Stream<Arc> idle = idling.get(mode).stream()
-                    .map(own -> new Arc(phases.indexOf(own.phase), phases.indexOf(own.phase), own.label, 0, Automaton.UNBOUNDED, true));
+                    .map(own -> new Arc(
+                            phases.indexOf(own.phase),
+                            phases.indexOf(own.phase),
+                            own.label,
+                            0,
+                            Automaton.UNBOUNDED,
+                            true));
             return Stream.concat(moving, idle)
-                    .sorted(Comparator.comparingInt(Arc::source).thenComparingInt(Arc::target).thenComparing(Arc::label, LABELS))
+                    .sorted(Comparator.comparingInt(Arc::source)
+                            .thenComparingInt(Arc::target)
+                            .thenComparing(Arc::label, LABELS))
                     .toList();
         }
     }

@@ -70,7 +70,8 @@ final class ModeMoves {
     }
 
     private static Transition transitionOf(CoverTransition own, List<Take> takes, List<Put> puts) {
-        boolean fallsDue = own.start() == Start.DUE && (own.origin() == Origin.EXACT || own.origin() == Origin.DEADLINE);
+        boolean fallsDue =
+                own.start() == Start.DUE && (own.origin() == Origin.EXACT || own.origin() == Origin.DEADLINE);
         return new Transition(
                 "",
                 takes,
@@ -147,7 +148,9 @@ final class ModeMoves {
                                 .toArray(),
                         taken.stream().toArray()),
                 single && own.get(starters.getFirst()).start() == Start.DUE,
-                ownStartOf(starters), option, option == NO_OPTION ? CoverQuery.NONE : waitedPlaceOf(option),
+                ownStartOf(starters),
+                option,
+                option == NO_OPTION ? CoverQuery.NONE : waitedPlaceOf(option),
                 single && members.size() == withTwins.size()
                         ? groupOf(starters.getFirst(), option, members, windows)
                         : groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
@@ -230,7 +233,9 @@ final class ModeMoves {
                 new int[0],
                 true,
                 false,
-                Start.FORCED, NO_OPTION, CoverQuery.NONE,
+                Start.FORCED,
+                NO_OPTION,
+                CoverQuery.NONE,
                 groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
                 change);
         all.add(move);

@@ -76,7 +76,8 @@ final class ModeStepper implements StepRelation.Visitor {
         if (net.concurrent()) {
             extend(new int[0], 0);
         } else {
-            for (int index = 0; index < starters.size(); index++) { addStepsOf(starters.getInt(index));
+            for (int index = 0; index < starters.size(); index++) {
+                addStepsOf(starters.getInt(index));
             }
         }
         found.sort(BY_CHOICE);

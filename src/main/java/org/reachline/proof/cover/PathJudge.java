@@ -57,7 +57,8 @@ final class PathJudge {
             case FallsDue() -> arena.where(marking -> arena.limited.get(marking) && !graph.mayBeFrozen(marking));
             case HasEdge() ->
                 arena.where(marking -> arena.limited.get(marking)
-                        || arena.anyEdge(marking, edge -> graph.isLate(edge) || (graph.isSure(edge) && isOnPaths(edge))));
+                        || arena.anyEdge(
+                                marking, edge -> graph.isLate(edge) || (graph.isSure(edge) && isOnPaths(edge))));
             case FollowsFrom(PathFormula sufficient) -> surely(sufficient);
             case Negation(PathFormula operand) -> arena.allBut(maybe(operand));
             case All(List<PathFormula> operands) ->

@@ -1,7 +1,7 @@
 package org.reachline.proof.cover;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,9 @@ final class PhaseMerger {
                 .forEach(firsts::add);
         BitSet restarting = new BitSet();
         whole.restarting().stream().forEach(phase -> restarting.set(classes[phase]));
-        return new Automaton(firsts.stream().map(whole.phases()::get).toList(), restarting,
+        return new Automaton(
+                firsts.stream().map(whole.phases()::get).toList(),
+                restarting,
                 whole.modes().stream()
                         .map(part -> new Automaton.Part(
                                 classes[part.declared()],
@@ -45,7 +47,8 @@ final class PhaseMerger {
     private static List<?> signatureOf(int phase, Automaton whole, int[] classes) {
         return List.of(
                 classes[phase],
-                whole.phases().get(phase), whole.restarting().get(phase),
+                whole.phases().get(phase),
+                whole.restarting().get(phase),
                 whole.modes().stream()
                         .map(part -> List.of(part.caps().get(phase), Set.copyOf(arcsFrom(phase, 0, part, classes))))
                         .toList());
@@ -54,7 +57,8 @@ final class PhaseMerger {
     private static List<Arc> arcsFrom(int phase, int newSource, Automaton.Part part, int[] classes) {
         return part.arcs().stream()
                 .filter(arc -> arc.source() == phase)
-                .map(arc -> new Arc(newSource, classes[arc.target()], arc.label(), arc.earliest(), arc.latest(), arc.isIdle()))
+                .map(arc -> new Arc(
+                        newSource, classes[arc.target()], arc.label(), arc.earliest(), arc.latest(), arc.isIdle()))
                 .distinct()
                 .sorted(Comparator.comparingInt(Arc::target))
                 .toList();

@@ -1,6 +1,5 @@
 package org.reachline.proof.line;
 
-import org.reachline.proof.cover.Logic;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.cover.Logic;
 
 /**
  * What a station's interface shows. Its <i>signals</i> are, in this order, the inputs, the tracked transitions and the outputs. Immutable.
@@ -30,8 +30,10 @@ public record Boundary(
                     if (isAlone(part.stations(), station.index())) {
                         more.add(positive(part.formula()));
                     } else {
-                        part.formula().places()
-                                .filter(place -> line.stationOf(place) == station.index() && line.bounds().isSafe(place))
+                        part.formula()
+                                .places()
+                                .filter(place -> line.stationOf(place) == station.index()
+                                        && line.bounds().isSafe(place))
                                 .forEach(place -> more.add(Logic.marked(place)));
                     }
                 }));

@@ -1,17 +1,17 @@
 package org.reachline.proof.line;
 
-import org.reachline.proof.cover.Automaton;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.model.Formula;
+import org.reachline.proof.cover.Automaton;
 import org.reachline.proof.cover.Logic;
 
 /**
@@ -20,8 +20,8 @@ import org.reachline.proof.cover.Logic;
  */
 final class CoverPlaces {
     private static final int OF_INTERFACE = -1;
- private static final int MISSING = -1;
- private static final int MOST_UNKNOWN_TESTS = 10;
+    private static final int MISSING = -1;
+    private static final int MOST_UNKNOWN_TESTS = 10;
 
     final StationLine line;
     final BitSet exact;
@@ -64,7 +64,8 @@ final class CoverPlaces {
         return face == null
                 ? station.placeCount()
                 : face.automaton().phases().size()
-                        + face.boundary().observables().size() + (face.automaton().hasIdleArcs() ? 1 : 0);
+                        + face.boundary().observables().size()
+                        + (face.automaton().hasIdleArcs() ? 1 : 0);
     }
 
     List<Integer> tokenLimits(boolean generous) {
@@ -91,7 +92,8 @@ final class CoverPlaces {
 
     /** Returns the place that each edge of an interface with idle arcs takes from and fills again. */
     int turnPlace(int station) {
-        return observablePlace(station, interfaceOf(station).boundary().observables().size());
+        return observablePlace(
+                station, interfaceOf(station).boundary().observables().size());
     }
 
     List<Integer> declaredTokens(int mode) {

@@ -1,8 +1,5 @@
 package org.reachline.proof.line;
 
-import java.util.OptionalInt;
-import org.reachline.proof.cover.CoverQuery;
-import org.reachline.proof.cover.CoverMode;
 import static org.reachline.proof.cover.CoverTransition.NO_OPTION;
 
 import com.google.common.base.Suppliers;
@@ -11,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -19,6 +17,8 @@ import org.reachline.model.Transition;
 import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
 import org.reachline.proof.cover.Automaton;
+import org.reachline.proof.cover.CoverMode;
+import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.CoverTransition;
 import org.reachline.proof.cover.CoverTransition.Origin;
 import org.reachline.proof.cover.CoverTransition.Start;
@@ -152,7 +152,8 @@ final class InterfaceEdges {
         /** The timer has run for at least as long as the interface's clock. */
         private void addDeadlines(int observable, long delay, Formula enabled) {
             for (int phase = 0; phase < part.caps().size(); phase++) {
-                if (face.automaton().phases().get(phase).get(observable) && part.caps().get(phase) > delay) {
+                if (face.automaton().phases().get(phase).get(observable)
+                        && part.caps().get(phase) > delay) {
                     Take wait = new Take(places.phasePlace(station, phase), 1, delay, Take.INFINITY);
                     transitions.add(() -> CoverTransition.deadline(List.of(wait), enabled));
                 }

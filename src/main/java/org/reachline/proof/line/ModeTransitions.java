@@ -73,7 +73,9 @@ final class ModeTransitions {
         List<Formula> ways = new ArrayList<>(List.of(mode.guards().get(real).whole()));
         for (int other : mode.transitionsOf().get(mode.stationOf()[real])) {
             Transition rival = mode.net().transitions().get(other);
-            if (rival.fallsDue() && isInstant(rival) && rival.takes().stream().allMatch(take -> takesAtLeast(timed, take))) {
+            if (rival.fallsDue()
+                    && isInstant(rival)
+                    && rival.takes().stream().allMatch(take -> takesAtLeast(timed, take))) {
                 ways.add(mode.guards().get(other).whole());
             }
         }
@@ -88,7 +90,8 @@ final class ModeTransitions {
     }
 
     private static boolean takesAtLeast(Transition transition, Take other) {
-        return transition.takes().stream().anyMatch(take -> take.place() == other.place() && take.weight() >= other.weight());
+        return transition.takes().stream()
+                .anyMatch(take -> take.place() == other.place() && take.weight() >= other.weight());
     }
 
     private List<Take> takesOf(Transition transition) {
@@ -117,7 +120,7 @@ final class ModeTransitions {
     private CoverTransition standIn(int real, Formula guard, Origin origin) {
         Transition transition = mode.net().transitions().get(real);
         List<Take> takes = origin == Origin.OUTER ? List.of() : takesOf(transition);
- List<Put> puts = new ArrayList<>(transition.puts().size());
+        List<Put> puts = new ArrayList<>(transition.puts().size());
         if (origin != Origin.OUTER) {
             transition.puts().forEach(put -> puts.add(new Put(placeOf(put.place()), put.weight())));
         }

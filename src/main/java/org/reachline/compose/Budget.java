@@ -32,9 +32,6 @@ public interface Budget {
         return ClaimSharing.ALONE;
     }
 
-    /** Hears, before any claim is judged, that a known cluster has the very states and moments that it had. */
-    default void unchanged(CountedCluster.Known cluster) {}
-
     /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
     default void lacksMemoryForPaths() {}
 

@@ -21,6 +21,7 @@ final class ClusterCount {
     private final Map<Integer, Forest.Root> firstMoments = new HashMap<>();
     private long ownWork;
     private long sparedWork;
+    private long edgesWork;
 
     /** The order in which clusters with new entries are taken. Those that go first may bring the entries that another's lemma needs. */
     enum Precedence {
@@ -52,10 +53,13 @@ final class ClusterCount {
     /** Returns a lemma whose entries have all been reached, so that all its moments are reachable. Each is returned once. */
     Optional<StoredCluster.Lemma> takeLemma(BiPredicate<SymbolicConfiguration, Integer> reached) {
         Optional<StoredCluster.Lemma> taken = usable(reached);
-        taken.ifPresent(lemma -> {
-            offered.remove(lemma);
-            sparedWork = Math.max(sparedWork, lemma.work());
-        });
+        taken.ifPresent(offered::remove);
+        if (taken.isPresent() && !taken.orElseThrow().stillTrue().get()) {
+            offered.removeIf(
+                    lemma -> lemma.stillTrue().equals(taken.orElseThrow().stillTrue()));
+            return Optional.empty();
+        }
+        taken.ifPresent(lemma -> sparedWork = Math.max(sparedWork, lemma.work()));
         return taken;
     }
 
@@ -81,6 +85,14 @@ final class ClusterCount {
 
     void charge(long work) {
         ownWork += work;
+    }
+
+    void chargeEdges(long work) {
+        edgesWork += work;
+    }
+
+    long edgesWork() {
+        return edgesWork;
     }
 
     /** Returns about what its moments cost without a lemma. */

@@ -33,18 +33,18 @@ public final class Composer {
      *     which says nothing about exploring it; or whatever the budget throws
      */
     public Composition compose(Task task, Budget budget) {
-        return compose(task, budget, List.of());
+        return compose(task, budget, CountSharing.ALONE);
     }
 
-    /** Does the same, and does not compute again what the lemmas of some clusters give. */
-    public Composition compose(Task task, Budget budget, List<CountedCluster.Known> known) {
+    /** Does the same, and shares its count with other compositions. */
+    public Composition compose(Task task, Budget budget, CountSharing counts) {
         if (hasAnytimeWithDeadline(task.model())) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "composition does not handle an anytime transition with a finite interval; use --method explore");
         }
         try {
-            return new VariableOrderRace(task, workshop.forAnotherTask(), budget, known).run();
+            return new VariableOrderRace(task, workshop.forAnotherTask(), budget, counts).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());

@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +41,7 @@ final class CompositionAttempt {
     private final Workshop workshop;
     private final Meter meter;
     private final CountSaver saver;
+    private final CountSharing counts;
     private @Nullable Reachability finished;
     private boolean judged;
     private @Nullable Reachability searching;
@@ -60,10 +62,11 @@ final class CompositionAttempt {
 
     /** {@code poll} is called about every millisecond, and may block or throw. */
     CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll) {
-        this(workshop, poll, CountSaver.NONE);
+        this(workshop, poll, CountSaver.NONE, CountSharing.ALONE);
     }
 
-    CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll, CountSaver saver) {
+    CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll, CountSaver saver, CountSharing counts) {
+        this.counts = counts;
         this.workshop = workshop;
         this.saver = saver;
         meter = new Meter(workshop.pools(), () -> {
@@ -75,6 +78,13 @@ final class CompositionAttempt {
 
     long work() {
         return meter.work();
+    }
+
+    /** Returns the work on each cluster's moments, once all are found. */
+    LongSummaryStatistics clusterWork() {
+        return requireNonNull(finished).clusters.stream()
+                .mapToLong(ClusterCount::work)
+                .summaryStatistics();
     }
 
     /** Returns a number of moments that the task has at least, worked out now. */
@@ -158,6 +168,9 @@ final class CompositionAttempt {
         try (meter) {
             List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter));
             SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
+            if (counts.way().wholeSets) {
+                symbolic.forest.followWholeSets();
+            }
             running = symbolic;
             Reachability reachability = new Reachability(symbolic, saver);
             restoration.load(symbolic, reachability);
@@ -207,6 +220,8 @@ final class CompositionAttempt {
                 }
             };
             show(counted, Collections.nCopies(task.claims().size(), Verdict.UNDECIDED), untracedLocks);
+            Set<Integer> restored = Set.copyOf(unchanged.keySet());
+            counts.counted(() -> CountCopy.of(symbolic, reachability, shares, restored));
             List<Verdict> verdicts;
             if (task.claims().isEmpty()) {
                 verdicts = List.of();
@@ -217,7 +232,7 @@ final class CompositionAttempt {
             }
             show(counted, verdicts, untracedLocks);
             var _ = goals.find(tuning);
-            ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, Set.copyOf(unchanged.keySet()));
+            ComposedGraph graph = new ComposedGraph(symbolic, reachability, restored);
             Optional<List<Witness>> timeLocks =
                     untracedLocks.filter(List::isEmpty).isPresent()
                             ? untracedLocks

@@ -42,7 +42,10 @@ final class ConfigurationCounter {
 
     static Share of(SymbolicTask task, SymbolicConfiguration mode, Reachability reachability) {
         task.forest.tidy();
-        return new ConfigurationCounter(task, mode).take(reachability.moments(mode), reachability.states(mode));
+        long begun = task.forest.meter.work();
+        Share share = new ConfigurationCounter(task, mode).take(reachability.moments(mode), reachability.states(mode));
+        reachability.clusterOf(mode.index()).chargeEdges(task.forest.meter.work() - begun);
+        return share;
     }
 
     /** Returns a share as it would be with the edges of the switches that leave the task counted so many times more. */

@@ -2,8 +2,12 @@ package org.reachline.compose;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.states.markings.MarkingDiagram;
 
 /** Gives a {@link SavedCount} of one attempt to its {@link Budget}, whenever that asks for one and the diagrams allow it. */
 final class CountSaver {
@@ -33,7 +37,20 @@ final class CountSaver {
         long work = earlierWork + task.forest.meter.work();
         Map<Integer, List<int[]>> levels = new TreeMap<>();
         task.modes.forEach(mode -> levels.put(mode.index(), mode.placesByLevel()));
-        budget.saveCount(() -> ComposedGraph.copyOf(task, moments)
-                .map(copies -> () -> new SavedCount(layout, work, complete, levels, copies.get())));
+        budget.saveCount(() -> {
+            MomentCopier copier = new MomentCopier(task);
+            List<Supplier<MarkingDiagram>> copies = task.modes.stream()
+                    .filter(mode -> moments.applyAsInt(mode) != Forest.EMPTY)
+                    .flatMap(mode -> copier.copy(mode, moments.applyAsInt(mode)).stream())
+                    .toList();
+            return copier.isFull()
+                    ? Optional.empty()
+                    : Optional.of(() -> new SavedCount(
+                            layout,
+                            work,
+                            complete,
+                            levels,
+                            copies.stream().map(Supplier::get).toList()));
+        });
     }
 }

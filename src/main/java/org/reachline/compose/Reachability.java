@@ -204,10 +204,17 @@ final class Reachability {
         return forest.difference(forest.difference(some, entered(mode)), moments(mode)) == Forest.EMPTY;
     }
 
-    /** The union of two closed sets is closed, so none of the lemma's moments needs a step. */
+    /** The union of two closed sets is closed, so the moments of a closed lemma need no step. */
     private void adopt(ClusterCount cluster, StoredCluster.Lemma lemma) {
-        cluster.noteLemma(forest, lemma.entries(), lemma.moments());
-        cluster.modes.forEach(mode -> adopt(mode, lemma.moments().applyAsInt(mode)));
+        if (lemma.closed()) {
+            cluster.noteLemma(forest, lemma.entries(), lemma.moments());
+            cluster.modes.forEach(mode -> adopt(mode, lemma.moments().applyAsInt(mode)));
+        } else {
+            cluster.modes.forEach(
+                    mode -> saved.get(mode.index()).add(lemma.moments().applyAsInt(mode)));
+            paths.noteGap();
+            close(cluster);
+        }
     }
 
     private void adopt(SymbolicConfiguration mode, int closed) {

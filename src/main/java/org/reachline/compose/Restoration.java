@@ -26,7 +26,7 @@ final class Restoration {
     private final Consumer<CountedCluster.Known> whenUnchanged;
     private boolean reordered;
 
-    /** See {@link Budget#unchanged}. */
+    /** See {@link CountSharing#unchanged}. */
     Restoration(List<CountedCluster.Known> known, Consumer<CountedCluster.Known> whenUnchanged) {
         this.whenUnchanged = whenUnchanged;
         this.known = known;
@@ -82,7 +82,9 @@ final class Restoration {
         Map<Integer, Share> shares = new HashMap<>();
         for (StoredCluster stored : fitting) {
             try (stored) {
-                if (!shares.containsKey(stored.known().matches().getFirst().configuration())) {
+                if (stored.known().isExact()
+                        && !shares.containsKey(
+                                stored.known().matches().getFirst().configuration())) {
                     stored.sharesIfUnchanged(finished).ifPresent(own -> {
                         shares.putAll(own);
                         whenUnchanged.accept(stored.known());

@@ -3,6 +3,7 @@ package org.reachline.compose;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.task.Share;
@@ -27,9 +29,19 @@ final class StoredCluster implements AutoCloseable {
 
     private final IdentityHashMap<MarkingDiagram, Forest.Root> loaded = new IdentityHashMap<>();
 
-    /** Within the cluster, the entries lead to exactly the moments. Neither function tidies the forest. */
+    private final Supplier<Boolean> keepsAllMoves = Suppliers.memoize(this::testMoves);
+
+    /**
+     * Within the cluster, the entries lead to the moments, if it is still true. None of the functions tidies the forest.
+     *
+     * @param closed whether they lead to nothing else
+     */
     record Lemma(
-            ToIntFunction<SymbolicConfiguration> entries, ToIntFunction<SymbolicConfiguration> moments, long work) {}
+            ToIntFunction<SymbolicConfiguration> entries,
+            ToIntFunction<SymbolicConfiguration> moments,
+            Supplier<Boolean> stillTrue,
+            boolean closed,
+            long work) {}
 
     StoredCluster(SymbolicTask task, CountedCluster.Known known) {
         this.task = task;
@@ -105,7 +117,20 @@ final class StoredCluster implements AutoCloseable {
         return new Lemma(
                 mode -> set(mode, entries),
                 mode -> set(mode, moments),
+                keepsAllMoves,
+                known.isExact(),
                 known.counted().work());
+    }
+
+    /** If each move among the moments is still one, they are reachable by induction on their paths. The switches are the same. */
+    private boolean testMoves() {
+        return known.matches().stream()
+                .filter(match -> !match.earlierTakes().isEmpty())
+                .allMatch(match -> {
+                    SymbolicConfiguration mode = task.modes.get(match.configuration());
+                    return EarlierTiming.keepsAllMoves(
+                            task, mode, match.earlierTakes(), set(mode, KeptStates::moments));
+                });
     }
 
     private int set(SymbolicConfiguration mode, Function<KeptStates, MarkingDiagram> part) {

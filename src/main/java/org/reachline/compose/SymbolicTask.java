@@ -62,27 +62,7 @@ final class SymbolicTask {
         lineages = Suppliers.memoize(() -> new PlaceLineages(model));
         switchesBySource = model.switchesBySource();
         for (LevelLayout layout : layouts) {
-            Configuration configuration = model.configurations().get(modes.size());
-            FormulaFilters filters = new FormulaFilters(layout, relations);
-            Relation patient = filters.of(new Formula.And(switchesBySource.get(modes.size()).stream()
-                    .map(model.switches()::get)
-                    .filter(Switch::urgent)
-                    .<Formula>map(change -> new Formula.Not(change.guard()))
-                    .toList()));
-            ConfigurationRelations dynamics = ConfigurationRelations.of(
-                            configuration, model.rules(), layout, relations, forest.meter)
-                    .waitingOnlyIn(patient, relations);
-            Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
-            modes.add(new SymbolicConfiguration(
-                    modes.size(),
-                    configuration,
-                    layout,
-                    dynamics,
-                    saturation,
-                    relations.filtered(dynamics.tick(), (_, value, target) -> value == target),
-                    patient,
-                    filters,
-                    layout.levels().stream().map(MarkedPlaces::new).toList()));
+            modes.add(configuration(modes.size(), model.configurations().get(modes.size()), layout));
         }
         for (Switch change : model.switches()) {
             Optional<Carry> carry = change.target() == Switch.OUTSIDE
@@ -93,6 +73,30 @@ final class SymbolicTask {
             passages.add(new SymbolicSwitch(passages.size(), change.source(), change.target(), guard, carry));
         }
         turns = ConfigurationTurns.forwards(this);
+    }
+
+    /** Returns a net on some levels, with the urgent switches of the configuration of this index. */
+    SymbolicConfiguration configuration(int index, Configuration configuration, LevelLayout layout) {
+        FormulaFilters filters = new FormulaFilters(layout, relations);
+        Relation patient = filters.of(new Formula.And(switchesBySource.get(index).stream()
+                .map(model.switches()::get)
+                .filter(Switch::urgent)
+                .<Formula>map(change -> new Formula.Not(change.guard()))
+                .toList()));
+        ConfigurationRelations dynamics = ConfigurationRelations.of(
+                        configuration, model.rules(), layout, relations, forest.meter)
+                .waitingOnlyIn(patient, relations);
+        Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
+        return new SymbolicConfiguration(
+                index,
+                configuration,
+                layout,
+                dynamics,
+                saturation,
+                relations.filtered(dynamics.tick(), (_, value, target) -> value == target),
+                patient,
+                filters,
+                layout.levels().stream().map(MarkedPlaces::new).toList());
     }
 
     /** Runs a search on sets whose only purpose is a path. */

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
@@ -56,6 +58,7 @@ final class VariableOrderRace {
     private final Task task;
     private Workshop workshop;
     private final Budget budget;
+    private final CountSharing counts;
     private final List<ComponentUse> components = new ArrayList<>();
     private final TaskLayouts layouts;
     private final Standings standings = new Standings();
@@ -70,8 +73,10 @@ final class VariableOrderRace {
     private long nextKnockout;
     private long nextRaceAfresh;
     private long statesKnown;
+    private boolean hasAllStates;
     private boolean polling;
     private boolean begun;
+    private boolean hasUnreportedTrials;
     private Optional<WaitingClaims> waiting = Optional.empty();
     private @Nullable Composition challengersOutcome;
 
@@ -89,8 +94,9 @@ final class VariableOrderRace {
         }
     }
 
-    VariableOrderRace(Task task, Workshop workshop, Budget budget, List<CountedCluster.Known> known) {
-        this.known = known;
+    VariableOrderRace(Task task, Workshop workshop, Budget budget, CountSharing counts) {
+        this.counts = counts;
+        known = counts.known();
 
         scale = TimeScale.of(task.model());
         this.task = ConstantTests.decided(scale.shrink(task));
@@ -98,7 +104,8 @@ final class VariableOrderRace {
         this.budget = budget;
         layouts = new TaskLayouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
-        nextChallenge = Math.max(workshop.tuning().challengeWork(), KNOWN_WORK_FACTOR * knownWork());
+        nextChallenge = Math.max(
+                workshop.tuning().challengeWork(), KNOWN_WORK_FACTOR * Math.max(knownWork(), counts.usualOrderWork()));
         nextRaceAfresh = nextChallenge;
         nextKnockout = Math.max(
                 nextChallenge, LongMath.saturatedMultiply(workshop.tuning().challengeWork(), KNOCKOUT_LATER));
@@ -132,7 +139,9 @@ final class VariableOrderRace {
         while (won == null) {
             LevelLayout.Observer observer = components.isEmpty() ? this::used : (_, _) -> {};
             try {
-                if (!begun && budget.seeksOrderFirst()) {
+                if (!begun && counts.way().lifted) {
+                    settleOnLiftedOrder();
+                } else if (!begun && budget.seeksOrderFirst() && awaitsFirstTrials()) {
                     seekOrder();
                 }
                 begun = true;
@@ -168,7 +177,8 @@ final class VariableOrderRace {
         Restoration restoration = newRestoration();
         CountSaver saver =
                 new CountSaver(budget, favourite, saved == null ? 0 : saved.work(), saved != null && saved.complete());
-        CompositionAttempt attempt = new CompositionAttempt(workshop, own -> pollFavourite(own, restoration), saver);
+        CompositionAttempt attempt =
+                new CompositionAttempt(workshop, own -> pollFavourite(own, restoration), saver, counts);
         try {
             return attempt.run(task, meter -> layouts.build(favourite, meter, observer), restoration, scaledSharing());
         } catch (NoVerdictException failure) {
@@ -217,7 +227,7 @@ final class VariableOrderRace {
     }
 
     private Restoration newRestoration() {
-        return saved == null ? new Restoration(known, budget::unchanged) : new Restoration(saved);
+        return saved == null ? new Restoration(known, counts::unchanged) : new Restoration(saved);
     }
 
     private ClaimSharing scaledSharing() {
@@ -230,6 +240,13 @@ final class VariableOrderRace {
 
     private void pollFavourite(CompositionAttempt attempt, Restoration restoration) {
         report(attempt);
+        if (attempt.searched() && hasUnreportedTrials) {
+            hasUnreportedTrials = false;
+            // An edit can change the best order of a single line. That of several products stays.
+            LongSummaryStatistics work = attempt.clusterWork();
+            boolean usualStood = favourite == 0 && !restoration.hasReordered() && 2 * work.getMax() < work.getSum();
+            counts.ordersTried(usualStood ? work.getSum() : 0);
+        }
         if (restoration.hasReordered() && attempt.besideSearch() && attempt.work() >= nextRaceAfresh) {
             nextRaceAfresh = 2 * attempt.work();
             raceAfresh(attempt);
@@ -276,7 +293,8 @@ final class VariableOrderRace {
                 return scaledSharing();
             }
         };
-        if (tried(() -> new VariableOrderRace(task, workshop, brief, List.of()).run()) != null || known.isEmpty()) {
+        if (tried(() -> new VariableOrderRace(task, workshop, brief, CountSharing.ALONE).run()) != null
+                || known.isEmpty()) {
             known = List.of();
             throw new Dismissed();
         }
@@ -299,15 +317,43 @@ final class VariableOrderRace {
     private void seekOrder() {
         // Which layouts there are shows only once one has been built.
         challenge(new Standings.Trial(favourite, 0));
-        if (!layouts.byPlaces() && known.isEmpty()) {
+        if (!layouts.byPlaces()) {
             favourite = knockOut(workshop.tuning().challengeWork() * COMPONENTS_HANDICAP);
         }
+    }
+
+    /** Whether no trials have taken place, and nothing is known that puts them off. */
+    private boolean awaitsFirstTrials() {
+        return nextChallenge == workshop.tuning().challengeWork();
+    }
+
+    /** A plain net has no lifted orders, and takes one of its others. */
+    private void settleOnLiftedOrder() {
+        challenge(new Standings.Trial(favourite, 0));
+        layouts.putClocksLast();
+        if (layouts.byPlaces()) {
+            int other = counts.way().wholeSets ? 2 : 3;
+            favourite = layouts.has(other) ? other : 1;
+        } else {
+            favourite = Knockout.winner(
+                    TaskLayouts.HUB_ON_TOP,
+                    layoutsFrom(TaskLayouts.HUB_ON_TOP + 1).toList(),
+                    2 * workshop.tuning().challengeWork(),
+                    this::statesFound);
+        }
+        nextChallenge = Long.MAX_VALUE;
+        nextKnockout = Long.MAX_VALUE;
+    }
+
+    private Stream<Integer> layoutsFrom(int first) {
+        return IntStream.iterate(first, layouts::has, layout -> layout + 1).boxed();
     }
 
     private int leaderOfComponents(CompositionAttempt attempt) {
         long work = attempt.work();
         if (work >= nextChallenge) {
-            boolean first = nextChallenge == workshop.tuning().challengeWork();
+            boolean first = awaitsFirstTrials();
+            hasUnreportedTrials = true;
             nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
             int withHub = first ? leaderWithHubOnTop(attempt) : favourite;
             if (withHub != favourite) {
@@ -364,10 +410,8 @@ final class VariableOrderRace {
 
     private int knockOut(long work) {
         nextKnockout = LongMath.saturatedMultiply(work, COMPONENTS_INTERVAL_GROWTH);
-        List<Integer> challengers = IntStream.iterate(0, layouts::has, layout -> layout + 1)
-                .filter(layout -> layout != favourite)
-                .boxed()
-                .toList();
+        List<Integer> challengers =
+                layoutsFrom(0).filter(layout -> layout != favourite).toList();
         long allTrials = Math.max(workshop.tuning().challengeWork(), work / COMPONENTS_HANDICAP);
         return Knockout.winner(favourite, challengers, allTrials, this::statesFound);
     }
@@ -383,15 +427,20 @@ final class VariableOrderRace {
     private @Nullable Composition outcomeOf(Standings.Trial trial) {
         // One that runs out of room stays last.
         standings.record(trial.layout(), trial.work(), BigInteger.ZERO);
-        CompositionAttempt challenger = new CompositionAttempt(workshop, attempt -> {
-            report(attempt);
-            // In a poor order, even the relations of a net can cost more than the whole task does in a good one.
-            if ((attempt.searching() || (layouts.byPlaces() && attempt.unfinished()))
-                    && attempt.work() > trial.work()) {
-                standings.record(trial.layout(), trial.work(), attempt.statesFound());
-                throw new Dismissed();
-            }
-        });
+        CompositionAttempt challenger = new CompositionAttempt(
+                workshop,
+                attempt -> {
+                    report(attempt);
+                    // In a poor order, even the relations of a net can cost more than the whole task does in a good
+                    // one.
+                    if ((attempt.searching() || (layouts.byPlaces() && attempt.unfinished()))
+                            && attempt.work() > trial.work()) {
+                        standings.record(trial.layout(), trial.work(), attempt.statesFound());
+                        throw new Dismissed();
+                    }
+                },
+                CountSaver.NONE,
+                counts);
         return tried(() -> challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {})));
     }
 
@@ -417,12 +466,16 @@ final class VariableOrderRace {
             statesKnown = Math.max(statesKnown, attempt.statesKnown());
         }
         if (attempt.searched()) {
+            hasAllStates = true;
             budget.allStatesKnown();
         }
         attempt.takeInterim().ifPresent(outcome -> budget.interim(ofWholeTask(outcome), List.copyOf(components)));
         budget.judging(attempt.judging());
         polling = true;
         budget.poll(statesKnown);
+        if (!hasAllStates) {
+            counts.pollWhileCounting();
+        }
         polling = false;
     }
 }

@@ -24,6 +24,10 @@ public record Configuration(
         return new Configuration(name, places, transitions, others, instances, location);
     }
 
+    public Configuration withTransitions(List<Transition> others) {
+        return new Configuration(name, places, others, invariants, instances, location);
+    }
+
     /** Returns, for each place, the value at which its clock stops. */
     public long[] clockStops() {
         long[] stops = new long[places.size()];

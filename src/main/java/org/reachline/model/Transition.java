@@ -35,6 +35,10 @@ public record Transition(
         triggers = List.copyOf(copies);
     }
 
+    public Transition withTakes(List<Take> others) {
+        return new Transition(name, others, puts, guard, triggers, needsAllTriggers, anytime, location);
+    }
+
     public boolean spontaneous() {
         return triggers.isEmpty();
     }

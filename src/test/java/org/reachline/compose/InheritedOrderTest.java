@@ -3,9 +3,12 @@ package org.reachline.compose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,11 +33,14 @@ final class InheritedOrderTest {
     @Test
     void theOrderOfKnownStatesCostsOnlyAFewTimesTheWorkOfAFreshStart() {
         Task yesterday = line(0);
-        CountedCluster setup = composer.compose(yesterday, _ -> {})
-                .graph()
-                .clusters()
-                .findFirst()
-                .orElseThrow();
+        List<CountedCluster> counted = new ArrayList<>();
+        composer.compose(yesterday, _ -> {}, new CountSharing() {
+            @Override
+            public void counted(Supplier<CountCopy> copy) {
+                copy.get().clusters().forEach(cluster -> counted.add(cluster.get()));
+            }
+        });
+        CountedCluster setup = counted.getFirst();
         Share share = setup.configurations().getFirst().share();
         int[] places = IntStream.range(
                         0,
@@ -47,7 +53,13 @@ final class InheritedOrderTest {
         Outcome warm = composer.compose(
                         line(PAIRS / 2),
                         _ -> assertThat(polls.decrementAndGet()).isPositive(),
-                        List.of(new CountedCluster.Known(setup, List.of(new CountedCluster.Match(0, places, share)))))
+                        new CountSharing() {
+                            @Override
+                            public List<CountedCluster.Known> known() {
+                                return List.of(new CountedCluster.Known(
+                                        setup, List.of(new CountedCluster.Match(0, places, share, Map.of()))));
+                            }
+                        })
                 .outcome();
 
         assertThat(warm.shares()).isEqualTo(fresh.shares());

@@ -28,10 +28,10 @@ import org.reachline.model.task.TimeScale;
  * One of a task's {@link ModeClusters}, with all that its lemmas and counts rest on, and nothing of the other configurations.
  *
  * @param configurations the task's indexes of them, ascending
- * @param canonical the canonical form of their nets, and of the switches that leave them
- * @param bytes those of that form, and the task's unit of time
+ * @param cut their nets and the switches that leave them, as a task that starts in each
+ * @param unit the whole task's longest unit of time
  */
-record ClusterKey(List<Integer> configurations, CanonicalTask canonical, byte[] bytes) {
+record ClusterKey(List<Integer> configurations, Task cut, CanonicalTask canonical, long unit) {
     /** A task with more clusters keeps only so many, since each is a look-up of its own. */
     private static final int MOST_CLUSTERS = 128;
 
@@ -46,9 +46,22 @@ record ClusterKey(List<Integer> configurations, CanonicalTask canonical, byte[] 
                 .toList();
     }
 
+    byte[] bytes() {
+        return bytesOf(canonical.bytes());
+    }
+
+    /** Returns the key of another cluster with the same unit of time. */
+    byte[] bytesOf(byte[] canonicalBytes) {
+        return Bytes.concat(Longs.toByteArray(unit), canonicalBytes);
+    }
+
     /** Returns the task's indexes of the parts of the canonical form, but for the switches. */
     CanonicalNumbering numbering() {
-        CanonicalNumbering own = canonical.numbering();
+        return inTask(canonical.numbering());
+    }
+
+    /** Turns indexes of the cut into those of the task. */
+    CanonicalNumbering inTask(CanonicalNumbering own) {
         int[] inTask =
                 Arrays.stream(own.configurations()).map(configurations::get).toArray();
         return new CanonicalNumbering(inTask, own.places(), own.transitions(), new int[0]);
@@ -96,10 +109,10 @@ record ClusterKey(List<Integer> configurations, CanonicalTask canonical, byte[] 
                 .map(model.configurations()::get)
                 .map(TaskDynamics::withoutInvariants)
                 .toList();
-        CanonicalTask canonical = CanonicalTask.of(new Task(
+        Task cut = new Task(
                 new Model(nets, switches, model.rules(), 0),
-                IntStream.range(0, own.size()).boxed().toList()));
-        return new ClusterKey(own, canonical, Bytes.concat(Longs.toByteArray(unit), canonical.bytes()));
+                IntStream.range(0, own.size()).boxed().toList());
+        return new ClusterKey(own, cut, CanonicalTask.of(cut), unit);
     }
 
     /**

@@ -3,7 +3,6 @@ package org.reachline.check.plan;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
-import org.reachline.compose.CountedCluster;
 import org.reachline.compose.SavedCount;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.ClaimAtHand;
@@ -19,7 +17,6 @@ import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.TraceAllowance;
-import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 
@@ -34,8 +31,7 @@ final class ComposingBudget implements Budget {
     private final CheckOptions options;
     private final LongSupplier workedMillis;
     private final TraceAllowance traces;
-    private CountCheckpoints checkpoints = CountCheckpoints.none();
-    private Function<CountedCluster.Known, List<Verdict>> verdictsIfUnchanged = _ -> List.of();
+    private CountCheckpoints checkpoints = CountCheckpoints.onlyReading(Optional.empty());
     private volatile long moments;
     private volatile long countedStates = Long.MAX_VALUE;
     private volatile long mostShownStates = Long.MAX_VALUE;
@@ -66,11 +62,6 @@ final class ComposingBudget implements Budget {
 
     void saveTo(CountCheckpoints keeper) {
         checkpoints = keeper;
-    }
-
-    /** See {@link StoredLemmas#verdictsIfUnchanged}. */
-    void takeVerdictsFrom(Function<CountedCluster.Known, List<Verdict>> stored) {
-        verdictsIfUnchanged = stored;
     }
 
     /** See {@link Progress.Phase#COMPOSING}. Any thread may call it. */
@@ -134,11 +125,6 @@ final class ComposingBudget implements Budget {
     @Override
     public ClaimSharing sharing() {
         return run.shared;
-    }
-
-    @Override
-    public void unchanged(CountedCluster.Known cluster) {
-        run.shared.offer(verdictsIfUnchanged.apply(cluster));
     }
 
     @Override

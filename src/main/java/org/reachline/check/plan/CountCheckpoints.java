@@ -25,6 +25,7 @@ final class CountCheckpoints {
     private final Consumer<SavedCount> store;
     private final Executor background;
     private Optional<SavedCount> earlier;
+    private boolean saves = true;
     private boolean due;
     private long dueMillis = LEAST_MILLIS;
 
@@ -39,8 +40,10 @@ final class CountCheckpoints {
     }
 
     /** Returns one that keeps nothing. */
-    static CountCheckpoints none() {
-        return new CountCheckpoints(Optional.empty(), _ -> {}, Runnable::run);
+    static CountCheckpoints onlyReading(Optional<SavedCount> earlier) {
+        CountCheckpoints checkpoints = new CountCheckpoints(earlier, _ -> {}, Runnable::run);
+        checkpoints.saves = false;
+        return checkpoints;
     }
 
     /** Returns what an earlier composition has saved, but only once. So a composition that fails with that can be repeated without. */
@@ -57,13 +60,13 @@ final class CountCheckpoints {
     /** Throws {@link InterruptedAttemptException} once it has handed over, or cannot. */
     void poll(long nowMillis, boolean handingOver) {
         if (handingOver && endMillis == Long.MAX_VALUE) {
-            endMillis = nowMillis + HANDOVER_MILLIS;
+            endMillis = nowMillis + (saves ? HANDOVER_MILLIS : 0);
             dueMillis = nowMillis;
         }
         if (nowMillis >= endMillis) {
             throw new InterruptedAttemptException("suspended");
         }
-        due = nowMillis >= dueMillis;
+        due = saves && nowMillis >= dueMillis;
     }
 
     void save(Supplier<Optional<SavedCount.Draft>> copy, LongSupplier clockMillis) {

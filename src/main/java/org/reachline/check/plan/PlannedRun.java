@@ -19,6 +19,7 @@ import org.reachline.check.Failures;
 import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
+import org.reachline.compose.Budget;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
@@ -246,7 +247,7 @@ final class PlannedRun implements TaskRun {
     }
 
     /** Says that the calling thread composes from now on. */
-    ComposingBudget beginComposing(Task task, CountCheckpoints checkpoints) {
+    Budget beginComposing(Task task, CountCheckpoints checkpoints) {
         ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
         if (options.method() == CheckOptions.Method.AUTO
                 && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {
@@ -265,10 +266,6 @@ final class PlannedRun implements TaskRun {
     /** Takes the graph of a composition that has answered. */
     void composed(ComposedGraph graph) {
         composedGraph = graph;
-    }
-
-    Optional<ComposedGraph> composedGraph() {
-        return Optional.ofNullable(composedGraph);
     }
 
     /** Returns the markings of whichever method has answered. */

@@ -47,6 +47,11 @@ final class Renumbering {
         return places[configuration];
     }
 
+    /** The caller does not change the array. */
+    int[] transitions(int configuration) {
+        return transitions[configuration];
+    }
+
     Share share(int configuration, Share share) {
         return new Share(
                 share.states(), share.edges(), transitions(configuration, share.neverFired()), share.switchOnly());

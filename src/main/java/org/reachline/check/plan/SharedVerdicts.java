@@ -24,6 +24,7 @@ final class SharedVerdicts implements ClaimSharing {
     private final Map<Integer, Verdict> offered = new ConcurrentHashMap<>();
     private final Map<Integer, Verdict> taken = new ConcurrentHashMap<>();
     private final Map<Integer, Verdict> untraced = new ConcurrentHashMap<>();
+    private volatile boolean heardOfCount;
 
     SharedVerdicts(RunRole role, Supplier<Task> task) {
         this.role = role;
@@ -32,6 +33,17 @@ final class SharedVerdicts implements ClaimSharing {
 
     /** Hears another run's verdict on each claim, of which any may be undecided. */
     void offer(List<Verdict> verdicts) {
+        heardOfCount = true;
+        take(verdicts);
+    }
+
+    /** Whether another run has offered verdicts, which it does only once it has counted the states. */
+    boolean hasHeardOfCount() {
+        return heardOfCount;
+    }
+
+    /** Takes verdicts that are known in another way, likewise. */
+    void take(List<Verdict> verdicts) {
         for (int claim = 0; claim < verdicts.size(); claim++) {
             Verdict verdict = verdicts.get(claim);
             Verdict.Trace trace = verdict.trace();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.reachline.check.Answer;
 import org.reachline.compose.SavedCount;
@@ -35,6 +36,9 @@ final class StoredResults implements AutoCloseable {
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COMPOSED = "composed 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] LEMMAS = "lemmas 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] LISTING = "listing 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] COUNTED = "counted 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] ORDER = "order 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COUNT = "count 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
@@ -114,13 +118,45 @@ final class StoredResults implements AutoCloseable {
         pieces.put(Bytes.concat(COMPOSED, dynamics.bytes()), new byte[0]);
     }
 
-    Optional<StoredLemmas.Value> lemmas(ClusterKey cluster, int slot) {
-        return pieces.get(lemmasKey(cluster, slot)).map(bytes -> Cbor.read(bytes, StoredLemmas.Value.class));
+    Optional<StoredLemmas.Value> lemmas(byte[] cluster, int slot) {
+        return pieces.getLatest(Bytes.concat(LEMMAS, Ints.toByteArray(slot), cluster))
+                .map(bytes -> Cbor.read(bytes, StoredLemmas.Value.class));
     }
 
     /** Blocks until it is stored. */
-    void storeLemmas(ClusterKey cluster, int slot, StoredLemmas.Value value) {
-        pieces.put(lemmasKey(cluster, slot), Cbor.write(value));
+    void storeLemmas(byte[] cluster, int slot, StoredLemmas.Value value) {
+        pieces.put(Bytes.concat(LEMMAS, Ints.toByteArray(slot), cluster), Cbor.write(value));
+    }
+
+    Optional<NarrowerClusters.Listing> listing(long shape) {
+        return pieces.getLatest(Bytes.concat(LISTING, Longs.toByteArray(shape)))
+                .map(bytes -> Cbor.read(bytes, NarrowerClusters.Listing.class));
+    }
+
+    /** Blocks until it is stored. Of two changes at once, one may be lost. */
+    void updateListing(long shape, Function<Optional<NarrowerClusters.Listing>, NarrowerClusters.Listing> change) {
+        pieces.put(Bytes.concat(LISTING, Longs.toByteArray(shape)), Cbor.write(change.apply(listing(shape))));
+    }
+
+    Optional<SharedCount.Counted> counted(byte[] task) {
+        return pieces.getLatest(Bytes.concat(COUNTED, task)).map(bytes -> Cbor.read(bytes, SharedCount.Counted.class));
+    }
+
+    /** Blocks until it is stored. */
+    void storeCounted(byte[] task, SharedCount.Counted note) {
+        pieces.put(Bytes.concat(COUNTED, task), Cbor.write(note));
+    }
+
+    /** See {@link org.reachline.compose.CountSharing#usualOrderWork}. */
+    long usualOrderWork(long outline) {
+        return pieces.getLatest(Bytes.concat(ORDER, Longs.toByteArray(outline)))
+                .map(Longs::fromByteArray)
+                .orElse(0L);
+    }
+
+    /** Blocks until it is stored. */
+    void storeUsualOrderWork(long outline, long work) {
+        pieces.put(Bytes.concat(ORDER, Longs.toByteArray(outline)), Longs.toByteArray(work));
     }
 
     /** Returns the latest progress of a composition of this very task. */
@@ -156,10 +192,6 @@ final class StoredResults implements AutoCloseable {
     @Override
     public void close() {
         store.close();
-    }
-
-    private static byte[] lemmasKey(ClusterKey cluster, int slot) {
-        return Bytes.concat(LEMMAS, Ints.toByteArray(slot), cluster.bytes());
     }
 
     private static byte[] moduleKey(long hash) {

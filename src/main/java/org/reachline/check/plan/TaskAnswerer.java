@@ -7,16 +7,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
-import org.reachline.compose.Budget;
 import org.reachline.compose.Composer;
-import org.reachline.compose.Composition;
-import org.reachline.compose.CountedCluster;
-import org.reachline.compose.SavedCount;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.model.Claim;
 import org.reachline.model.canonical.CanonicalTask;
@@ -30,7 +25,6 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.semantics.warning.TimeLockProof;
 import org.reachline.states.markings.MarkingDiagram;
-import org.slf4j.LoggerFactory;
 
 /** Answers a task from a stored result, else from a kept graph, else by the method of its run, and stores the answer. Thread-safe. */
 final class TaskAnswerer {
@@ -85,16 +79,14 @@ final class TaskAnswerer {
         CompletableFuture<Optional<Answer>> stored =
                 CompletableFuture.supplyAsync(() -> remainder(task, options).stored(), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
-        StoredLemmas lemmas = new StoredLemmas(results, decoded, planners);
         try {
-            Answer answer = answer(task, decoded, options, run, lemmas);
+            Answer answer = answer(task, decoded, options, run, keepGraph);
             if (answer.outcome().complete()) {
                 // A time limit may fall while the store is at work.
                 run.showInterim(answer);
             }
             return stored.join().orElseGet(() -> {
-                var _ = OptionalWork.run(
-                        "storing an answer", () -> keep(task, decoded, answer, keepGraph, run, lemmas));
+                var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
                 return answer;
             });
         } catch (RuntimeException failure) {
@@ -112,14 +104,20 @@ final class TaskAnswerer {
         }
     }
 
-    private Answer answer(byte[] bytes, Task task, CheckOptions options, PlannedRun run, StoredLemmas lemmas) {
-        CompletableFuture<Optional<SavedCount>> saved =
-                run.role.composes() || options.method() == CheckOptions.Method.COMPOSE
-                        ? CompletableFuture.supplyAsync(
-                                () -> OptionalWork.attempt("a saved composition", () -> results.count(bytes)), planners)
-                        : CompletableFuture.completedFuture(Optional.empty());
-        Function<List<CountedCluster.Known>, Answer> compose =
-                known -> composeFrom(known, saved.join(), bytes, task, run, lemmas);
+    private Answer answer(byte[] bytes, Task task, CheckOptions options, PlannedRun run, boolean keepGraph) {
+        Supplier<TaskComposition> composition = () -> new TaskComposition(
+                results,
+                composer,
+                planners,
+                bytes,
+                run,
+                new SharedCount(
+                        results,
+                        planners,
+                        bytes,
+                        run,
+                        Planner.mayShareResults(options),
+                        keepGraph ? 0 : leastKeptMillis));
         CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(
                 () -> OptionalWork.attempt(
                                 "the names of changed modules",
@@ -127,9 +125,9 @@ final class TaskAnswerer {
                         .orElse(Map.of()),
                 planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE -> compose.apply(List.of());
+            case COMPOSE -> composition.get().answer();
             case EXPLORE, WORDS, ZONES, DIAGRAMS -> run.explore();
-            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run, lemmas, compose);
+            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run, composition);
         };
         Map<String, Long> newModules = lookUp.join();
         judged(task, answer);
@@ -161,8 +159,7 @@ final class TaskAnswerer {
         return answer;
     }
 
-    private void keep(
-            byte[] task, Task decoded, Answer answer, boolean keepGraph, PlannedRun run, StoredLemmas lemmas) {
+    private void keep(byte[] task, Task decoded, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
         if (!outcome.knowsTimeLocks()
                 && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
@@ -184,23 +181,13 @@ final class TaskAnswerer {
             Executor writer = work -> thread.execute(() -> OptionalWork.run("keeping a graph", work));
             Supplier<List<MarkingDiagram>> markings = run.markings();
             writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
-            run.composedGraph().ifPresent(graph -> writer.execute(() -> lemmas.keep(graph, outcome.verdicts())));
         }
     }
 
     private Answer answerUnlessKept(
-            Task task,
-            CheckOptions options,
-            PlannedRun run,
-            StoredLemmas lemmas,
-            Function<List<CountedCluster.Known>, Answer> compose) {
-        Supplier<List<CountedCluster.Known>> knownStates = run.role.composes()
-                ? CompletableFuture.supplyAsync(
-                        () -> OptionalWork.attempt("stored lemmas", () -> Optional.of(lemmas.known()))
-                                .orElse(List.of()),
-                        planners)::join
-                : List::of;
-        Supplier<Answer> method = () -> run.role.composes() ? compose.apply(knownStates.get()) : search(task, run);
+            Task task, CheckOptions options, PlannedRun run, Supplier<TaskComposition> composition) {
+        // A composition reads the store meanwhile.
+        Supplier<Answer> method = run.role.composes() ? composition.get()::answer : () -> search(task, run);
         if (options.keepGraph() && !isKeptWhole(task)) {
             return method.get();
         }
@@ -251,43 +238,5 @@ final class TaskAnswerer {
     private static Optional<Answer> verified(Task task, Optional<Answer> reading) {
         reading.ifPresent(read -> PathCheck.verify(task, read.outcome()));
         return reading;
-    }
-
-    /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
-    private Answer composeFrom(
-            List<CountedCluster.Known> known,
-            Optional<SavedCount> saved,
-            byte[] bytes,
-            Task task,
-            PlannedRun run,
-            StoredLemmas lemmas) {
-        saved.ifPresent(count -> LoggerFactory.getLogger(TaskAnswerer.class)
-                .info(
-                        "A composition goes on from a saved count that is {}",
-                        count.complete() ? "complete" : "partial"));
-        ComposingBudget budget = run.beginComposing(
-                task, new CountCheckpoints(saved, count -> results.storeCount(bytes, count), results::inBackground));
-        budget.takeVerdictsFrom(lemmas::verdictsIfUnchanged);
-        try {
-            return compose(task, known, run, budget);
-        } catch (RuntimeException | VirtualMachineError failure) {
-            if ((known.isEmpty() && saved.isEmpty())
-                    || failure instanceof InterruptedAttemptException
-                    || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
-                throw failure;
-            }
-            Defects.note("a composition from stored states", failure);
-            return compose(task, List.of(), run, budget);
-        }
-    }
-
-    private Answer compose(Task task, List<CountedCluster.Known> known, PlannedRun run, Budget budget) {
-        Composition composition = composer.compose(task, budget, known);
-        Outcome outcome = run.shared.addedTo(composition.outcome());
-        PathCheck.verify(task, outcome);
-        run.composed(composition.graph());
-        Set<Integer> restored = composition.graph().restored();
-        Work work = outcome.work().plus(new Work(0, 0, 0, restored.size(), 0, 0));
-        return new Answer(outcome.withWork(work), Source.COMPOSED, composition.components(), List.of(), restored);
     }
 }

@@ -26,16 +26,10 @@ record TaskProfile(long outline, long clockRange, List<Integer> parts, int claim
     private static final int MOST_PARTS = 128;
 
     static TaskProfile of(Task task) {
-        Multiset<Long> stations = HashMultiset.create();
         List<Long> parts = new ArrayList<>();
-        for (Configuration configuration : task.model().configurations()) {
-            HashMultiset.create(
-                            Lists.transform(configuration.instances(), top -> outlineOf(List.of(top), configuration)))
-                    .forEachEntry((tree, count) -> stations.setCount(tree, Math.max(count, stations.count(tree))));
-            parts.addAll(ModuleHashes.netsAndWiring(configuration));
-        }
+        task.model().configurations().forEach(configuration -> parts.addAll(ModuleHashes.netsAndWiring(configuration)));
         return new TaskProfile(
-                stations.stream().mapToLong(Long::longValue).sum(),
+                outlineOf(task),
                 clockRangeOf(task),
                 parts.stream()
                         .map(Long::intValue)
@@ -44,6 +38,16 @@ record TaskProfile(long outline, long clockRange, List<Integer> parts, int claim
                         .limit(MOST_PARTS)
                         .toList(),
                 task.claims().size());
+    }
+
+    static long outlineOf(Task task) {
+        Multiset<Long> stations = HashMultiset.create();
+        for (Configuration configuration : task.model().configurations()) {
+            HashMultiset.create(
+                            Lists.transform(configuration.instances(), top -> outlineOf(List.of(top), configuration)))
+                    .forEachEntry((tree, count) -> stations.setCount(tree, Math.max(count, stations.count(tree))));
+        }
+        return stations.stream().mapToLong(Long::longValue).sum();
     }
 
     static long clockRangeOf(Task task) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.reachline.check.RunRole;
 import org.reachline.check.plan.Forecast;
 import org.reachline.check.plan.RaceTerms;
+import org.reachline.compose.CountSharing;
 import org.reachline.model.task.Progress;
 
 /**
@@ -15,7 +16,8 @@ import org.reachline.model.task.Progress;
  *
  * <p>The {@link MethodPolicy} says which method is due, and at least one is while either may still answer. The others may
  * have cores that would be idle: a search as soon as it promises to win by them, and every <i>long shot</i> once enough processor
- * time has gone unused while the task lasted. Further compositions, which begin with other properties, are long shots.
+ * time has gone unused while the task lasted. Further compositions take idle cores too: a few to count in other ways once the first
+ * has counted for long, and one for each further property once it judges.
  */
 public final class MethodRace {
     /** A search that is silent for this long loses its forecast's right to work alone, well before it counts as stuck. */
@@ -23,6 +25,12 @@ public final class MethodRace {
 
     /** This much unused processor time pays for each long shot: a few seconds of a large cluster, or minutes of a small machine. */
     private static final long IDLE_MILLIS_PER_LONG_SHOT = 1_000_000;
+
+    /** A task that a composition answers sooner is not worth the start of others, which must load its count. */
+    private static final long LEAST_MILLIS_FOR_JUDGING_HELP = 3_000;
+
+    /** Most counts end sooner, and the first composition has then had its own trials of other orders. */
+    private static final long LEAST_MILLIS_FOR_COUNTING_HELP = 10_000;
 
     private final int claims;
     private final SearchCost search = new SearchCost();
@@ -36,6 +44,10 @@ public final class MethodRace {
     private boolean compositionIsBehind;
     private long givenUpMillis;
     private long idleMillis;
+    private boolean judging;
+
+    /** How many further compositions may run. One that has begun may be ahead of the first, so it is not ended when that has counted. */
+    private int helpers;
 
     /** What has become of the runs, apart from their progress. */
     public enum Circumstance {
@@ -67,6 +79,7 @@ public final class MethodRace {
             Progress searched, int searchCores, Optional<Progress> composition, int idleCores, long passedMillis) {
         this.searchCores = searchCores;
         composing = composition.isPresent();
+        judging = composition.filter(progress -> progress.judging() != null).isPresent();
         searchPhase = searched.phase();
         search.observe(searched, searchCores, passedMillis);
         if (search.silentMillis() >= MOST_SILENT_MILLIS_ALONE) {
@@ -117,11 +130,19 @@ public final class MethodRace {
                         ? Entitlement.IDLE_CORES
                         : entitlement(searches && !(roomForOne && composing), longShots > 0));
         lanes.add(entitlement(composes && !(roomForOne && searching), mayCompose && longShots > 0));
+        helpers = Math.max(helpers, helpersWanted());
+        boolean helped = mayCompose && !roomForOne && policy.deservesHelp(standing);
         for (int further = 1; lanes.size() < RunRole.LANES; further++) {
-            lanes.add(entitlement(
-                    false, mayCompose && further < claims && further <= longShots && policy.deservesHelp(standing)));
+            lanes.add(entitlement(false, helped && further <= helpers));
         }
         return lanes;
+    }
+
+    private int helpersWanted() {
+        if (judging) {
+            return composed.millis() >= LEAST_MILLIS_FOR_JUDGING_HELP ? claims - 1 : 0;
+        }
+        return !composed.allKnown() && composed.millis() >= LEAST_MILLIS_FOR_COUNTING_HELP ? CountSharing.Way.OTHERS.size() : 0;
     }
 
     private static Entitlement entitlement(boolean due, boolean longShot) {
@@ -139,7 +160,9 @@ public final class MethodRace {
     /** Returns the forecast for similar tasks, given what the winner took. It names the cheaper method, which a group may have outrun. */
     public Forecast lesson(Forecast winner) {
         if (winner.composed()) {
-            return winner;
+            // A further composition may have won on the count of the first.
+            long firstMillis = helpers > 0 ? composed.preparationMillis() + composed.millis() : 0;
+            return new Forecast(true, Math.max(winner.cpuMillis(), firstMillis), winner.usefulCores());
         }
         Forecast searched = search.forecast(winner.cpuMillis());
         return policy.cheaperThanWinner(composed, searched.cpuMillis())

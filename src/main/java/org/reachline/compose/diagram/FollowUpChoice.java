@@ -51,7 +51,7 @@ final class FollowUpChoice {
     }
 
     private boolean skipsNewPart() {
-        return --turnsLeft > 0 && takesWhole;
+        return forest.followsWholeSets() || (--turnsLeft > 0 && takesWhole);
     }
 
     private int choose(int whole, int added) {

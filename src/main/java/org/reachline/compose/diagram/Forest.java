@@ -23,6 +23,7 @@ public final class Forest {
 
     private static final int GARBAGE_RATIO = 4;
     private static final double CRAMPED_GARBAGE_RATIO = 1.25;
+    private static final long MOST_TIDY_BYTES = 1 << 30;
     private static final int CHECKS_PER_TIDY = 32;
 
     public final Meter meter;
@@ -30,7 +31,8 @@ public final class Forest {
     final Nodes nodes;
     final SetOperations sets;
 
-    private final long tidyBytes;
+    private long tidyBytes;
+    private boolean followsWholeSets;
     private final Set<Root> roots = new LinkedHashSet<>();
     private final List<Root> spareRoots = new ArrayList<>();
     private final List<NodeBuilder> builders = new ArrayList<>();
@@ -73,6 +75,21 @@ public final class Forest {
         cache = new ResultCache(meter, nodes);
         stack = new EdgeStack(meter);
         sets = new SetOperations(meter, nodes, cache, stack);
+    }
+
+    /**
+     * Makes searches follow up whole sets, and not their new parts. That pays only while the results for their old parts are known, so
+     * the forest also keeps more results, and is tidied later. It saves a third on safety circuits and doubles the work on pallet loops.
+     * So it is off, and only a composition on an idle core turns it on: see {@code journal/one-task-on-many-cores.md}.
+     */
+    public void followWholeSets() {
+        followsWholeSets = true;
+        tidyBytes = Math.max(tidyBytes, Math.min(MOST_TIDY_BYTES, meter.headroom() / 3));
+        cache.allowLargest();
+    }
+
+    boolean followsWholeSets() {
+        return followsWholeSets;
     }
 
     public Root hold(int set) {

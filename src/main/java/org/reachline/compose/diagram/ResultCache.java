@@ -14,7 +14,8 @@ final class ResultCache {
 
     private static final int RECENT_BITS = 13;
     private static final int INITIAL_BITS = 12;
-    private static final int MAX_BITS = 21;
+    private static final int USUAL_MAX_BITS = 21;
+    private static final int LARGEST_BITS = 24;
     private static final int BATCH = 64;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
@@ -25,6 +26,7 @@ final class ResultCache {
     private final int[] batchHashes = new int[BATCH];
     private long[] entries = new long[2 << INITIAL_BITS];
     private int shift = Integer.SIZE - INITIAL_BITS;
+    private int maxBits = USUAL_MAX_BITS;
     private int batchSize;
     private int operations;
     private int insertions;
@@ -33,6 +35,11 @@ final class ResultCache {
         this.meter = meter;
         this.nodes = nodes;
         meter.allocate((long) Long.BYTES * (entries.length + recent.length));
+    }
+
+    /** Lets the large table grow eight times as far. */
+    void allowLargest() {
+        maxBits = LARGEST_BITS;
     }
 
     /** Returns the first of some operation numbers that have never been used. */
@@ -142,7 +149,7 @@ final class ResultCache {
     private void grow() {
         insertions = 0;
         long bytes = 2L * Long.BYTES * entries.length;
-        if (Integer.SIZE - shift < MAX_BITS && 4 * bytes < meter.headroom()) {
+        if (Integer.SIZE - shift < maxBits && 4 * bytes < meter.headroom()) {
             meter.allocate(bytes);
             long[] old = entries;
             entries = new long[2 * old.length];

@@ -49,6 +49,8 @@ final class ComponentLayouts {
     /** The family with the most signals, of those that change and are no clocks. */
     private final Optional<Integer> hub;
 
+    private boolean clocksAlwaysLast;
+
     private record Part(Site site, Component component, Optional<Spaces.Found> found) {
         boolean startsBusy() {
             return !component.startsAtRest();
@@ -107,6 +109,11 @@ final class ComponentLayouts {
                 .allMatch(part -> part.found().isPresent());
     }
 
+    /** From now on, the clocks also come last in the layouts that lift a family other than the hub. */
+    void putClocksLast() {
+        clocksAlwaysLast = true;
+    }
+
     boolean has(int number) {
         return number < FIRST_LIFT + 2 * liftable.length;
     }
@@ -133,7 +140,8 @@ final class ComponentLayouts {
         }
         boolean upsideDown = (number - TaskLayouts.HUB_ON_TOP) % 2 == 1;
         if (number >= FIRST_LIFT) {
-            return lifted(liftable[(number - FIRST_LIFT) / 2], upsideDown);
+            int[] order = lifted(liftable[(number - FIRST_LIFT) / 2], upsideDown);
+            return clocksAlwaysLast ? Orientation.withClocksLast(order, having(Part::isClock)) : order;
         }
         return hub.map(top -> Orientation.withClocksLast(lifted(top, upsideDown), having(Part::isClock)))
                 .orElse(usual);

@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.diagram.ValueMap;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.semantics.space.Component;
 import org.reachline.semantics.space.ComponentAction;
@@ -50,6 +53,12 @@ public final class ComponentLevel implements Level {
                 .map(known -> known.space().size())
                 .orElse(0);
         charge();
+    }
+
+    /** Returns a level for the same places and transitions of a net that differs only in its intervals. It has values of its own. */
+    public ComponentLevel in(Configuration retimed, Rules rules) {
+        Instance all = new Instance("", "", places(), component.transitions(), List.of(), retimed.location());
+        return new ComponentLevel(Component.of(retimed, List.of(all), rules), Optional.empty(), ceiling, meter);
     }
 
     public Component component() {

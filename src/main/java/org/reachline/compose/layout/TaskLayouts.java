@@ -42,6 +42,13 @@ public final class TaskLayouts {
         return places != null;
     }
 
+    /** From now on, free-running clocks come last wherever a component is lifted to the top. Call it once a layout has been built. */
+    public void putClocksLast() {
+        if (components != null) {
+            components.putClocksLast();
+        }
+    }
+
     public boolean has(int number) {
         return components != null ? components.has(number) : number < 2 || (places != null && places.has(number / 2));
     }

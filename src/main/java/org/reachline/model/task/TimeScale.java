@@ -41,13 +41,8 @@ public record TimeScale(long unit) {
         }
         Model model = task.model();
         List<Configuration> configurations = model.configurations().stream()
-                .map(net -> new Configuration(
-                        net.name(),
-                        net.places(),
-                        net.transitions().stream().map(this::shrink).toList(),
-                        net.invariants(),
-                        net.instances(),
-                        net.location()))
+                .map(net -> net.withTransitions(
+                        net.transitions().stream().map(this::shrink).toList()))
                 .toList();
         return new Task(
                 new Model(configurations, model.switches(), model.rules(), model.initial()),
@@ -110,23 +105,18 @@ public record TimeScale(long unit) {
                 : claim;
     }
 
+    /** Returns an arc with its bounds in this unit. */
+    public Transition.Take shrink(Transition.Take take) {
+        return new Transition.Take(
+                take.place(),
+                take.weight(),
+                take.earliest() / unit,
+                take.hasDeadline() ? take.latest() / unit : take.latest());
+    }
+
     private Transition shrink(Transition transition) {
-        List<Transition.Take> takes = transition.takes().stream()
-                .map(take -> new Transition.Take(
-                        take.place(),
-                        take.weight(),
-                        take.earliest() / unit,
-                        take.hasDeadline() ? take.latest() / unit : take.latest()))
-                .toList();
-        return new Transition(
-                transition.name(),
-                takes,
-                transition.puts(),
-                transition.guard(),
-                transition.triggers(),
-                transition.needsAllTriggers(),
-                transition.anytime(),
-                transition.location());
+        return transition.withTakes(
+                transition.takes().stream().map(this::shrink).toList());
     }
 
     private static boolean mayDally(Transition transition) {

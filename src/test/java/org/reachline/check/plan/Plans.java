@@ -33,6 +33,11 @@ final class Plans {
         return start.apply(RunRole.forcedBy(options)).answer().join();
     }
 
+    /** Starts a composition, which has no search to give way to. */
+    static TaskRun composing(Planner planner, byte[] task, RunRole role) {
+        return planner.start(task, CheckOptions.DEFAULT, role, LocalExplorer.group(1), _ -> new FakeExploration(1));
+    }
+
     /** Returns a run that only shows what it is told. */
     static PlannedRun idleRun() {
         return new PlannedRun(

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,15 +22,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
-import org.reachline.check.FakeExploration;
 import org.reachline.check.RunRole;
-import org.reachline.explore.node.LocalExplorer;
+import org.reachline.compose.Composer;
+import org.reachline.compose.Composition;
+import org.reachline.compose.CountSharing;
+import org.reachline.compose.CountedCluster;
 import org.reachline.model.Configuration;
 import org.reachline.model.Property;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
-import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
@@ -56,10 +58,10 @@ final class StoredLemmasTest {
               place left = 2, worn  transition wear : left -> worn on used }
             module Station(least, most) { input condition allowed  output event done = finish
               place idle = 1, busy, ready
-              transition start : idle[0, 1] -> busy when allowed
+              transition start : idle[0, <patience:1|3>] -> busy when allowed
               transition finish : busy[least, most] -> ready
               transition clear : ready[1, 1] -> idle }
-            module Latch { input event hit  place open = 1, shut  transition close : open -> shut on hit }
+            module Latch { input event hit  place open = 1, shut  transition close : open[<closing:5|0>, 9] -> shut on hit }
             module Fitter(time) { output event tried = test  place away = 1, back
               transition test : away[1, time] -> back }
             configuration Change { instance tool : Tool  instance fitter : Fitter(<2|3>)  connect fitter.tried -> tool.used }
@@ -74,7 +76,7 @@ final class StoredLemmasTest {
     private static String product(String name) {
         return """
                 configuration @Run { instance tool : Tool  instance archive : Archive  instance latch : Latch
-                  instance s : Station(<@least:1|2>, <@most:3|2>)  instance t : Station(1, <2|4>)
+                  instance s : Station(<@least:1|2>, <@most:3|2>)  instance t : Station(1, <@slow:2|4>)
                   connect s.done -> tool.used  connect tool.sharp -> s.allowed  connect tool.sharp -> t.allowed }
                 configuration @Hold extends @Run { instance t : Station(2, <3|2>)  connect t.done -> latch.hit }
                 configuration @End extends @Run { instance fitter : Fitter(<@runOut:3|5>) }
@@ -122,17 +124,70 @@ final class StoredLemmasTest {
         assertThat(after.reused()).doesNotContain("ARun", "AHold");
     }
 
+    /**
+     * With more patience, a clock that had stopped runs on, which only the ticks show. With the latch's earlier window, a step that left it
+     * open now shuts it.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"patience", "closing"})
+    void aWiderWindowThatRemovesBehaviourTakesNoMomentsFromTheNarrowerOne(String edit) {
+        check(Set.of("Aslow"), store);
+
+        assertThat(knownAfter(Set.of("Aslow", edit))).anyMatch(known -> !known.isExact());
+        assertThat(reusedAfter("Aslow", edit)).doesNotContain("ARun", "AHold");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Aurgent", "Aguard", "Acarry"})
+    void aWiderWindowBesideAChangedSwitchTakesNoMoments(String edit) {
+        check(Set.of(), store);
+
+        assertThat(knownAfter(Set.of("Aslow")))
+                .anyMatch(known -> !known.isExact() && known.matches().size() == 2);
+        assertThat(knownAfter(Set.of("Aslow", edit)))
+                .noneMatch(known -> !known.isExact() && known.matches().size() == 2);
+        check(Set.of("Aslow", edit), store);
+    }
+
+    @Test
+    void aWiderWindowThatOnlyAddsBehaviourIsCountedFromTheNarrowerOne() {
+        String line = """
+                module Station(least) { input condition blocked  output condition full = busy  place idle = 1, busy
+                  transition start : idle[1, 2] -> busy  transition finish : busy[least, 9] -> idle }
+                configuration Line { for k in 1..9 { instance s[k] : Station(8) }  instance last : Station(%d) }
+                """;
+        answer(CanonicalTask.of(Task.of(Models.parse(line.formatted(8)))), store);
+        Task wider = Task.of(Models.parse(line.formatted(7)));
+        List<CountedCluster.Known> known = knownOf(wider);
+        Composer composer = new Composer(store, memory);
+        AtomicInteger coldPolls = new AtomicInteger();
+        AtomicInteger warmPolls = new AtomicInteger();
+
+        Composition cold = composer.compose(wider, _ -> coldPolls.incrementAndGet());
+        Composition warm = composer.compose(wider, _ -> warmPolls.incrementAndGet(), new CountSharing() {
+            @Override
+            public List<CountedCluster.Known> known() {
+                return known;
+            }
+        });
+
+        assertThat(warm.outcome().shares()).isEqualTo(cold.outcome().shares());
+        assertThat(warmPolls).hasValueLessThan(coldPolls.get() / 2);
+    }
+
     @Test
     void aWaitThatEndsWithItsClusterKeepsItsVerdictAndNoOtherDoes() {
         check(Set.of(), store);
         Checked edited = check(Set.of("ArunOut"), store);
 
         try (StoredResults results = new StoredResults(store)) {
-            StoredLemmas lemmas = new StoredLemmas(
-                    results, CanonicalTask.decode(edited.canonical().bytes()), Runnable::run);
+            Task task = CanonicalTask.decode(edited.canonical().bytes());
             List<String> names = edited.canonical().inOrderOfClaims(edited.properties());
-            assertThat(lemmas.known().stream()
-                            .map(lemmas::verdictsIfUnchanged)
+            assertThat(ClusterKey.of(task).stream()
+                            .map(key -> new StoredLemmas(results, task, key))
+                            .flatMap(lemmas -> lemmas.known().stream()
+                                    .filter(CountedCluster.Known::isExact)
+                                    .map(lemmas::unchanged))
                             .flatMap(verdicts -> IntStream.range(0, verdicts.size())
                                     .filter(claim -> verdicts.get(claim).holds())
                                     .boxed())
@@ -195,21 +250,11 @@ final class StoredLemmasTest {
 
     /** Also asserts that the counts, the faults and the verdicts are the interpreter's. */
     private Checked check(Set<String> edits, Store kept) {
-        String text = CHOICE.matcher(LINE).replaceAll(choice -> choice.group(edits.contains(nameOf(choice)) ? 3 : 2));
+        String text = textWith(edits);
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
         CanonicalTask canonical = CanonicalTask.of(task);
-        Answer answer;
-        try (Planner planner = new Planner(kept, memory, 0, 0)) {
-            answer = planner.start(
-                            canonical.bytes(),
-                            CheckOptions.DEFAULT,
-                            RunRole.COMPOSITION,
-                            LocalExplorer.group(1),
-                            _ -> new FakeExploration(1))
-                    .answer()
-                    .join();
-        }
+        Answer answer = answer(canonical, kept);
         Outcome outcome = canonical.restore(answer.outcome());
         Outcomes.assertAgree(task, PlainExplorer.explore(task), outcome, text);
         PlainVerdicts.assertRight(task, outcome.verdicts());
@@ -219,6 +264,30 @@ final class StoredLemmasTest {
                 .mapToObj(index -> modes.get(index).name())
                 .toList();
         return new Checked(canonical, answer, reused, Lists.transform(parsed.properties(), Property::name));
+    }
+
+    private List<CountedCluster.Known> knownAfter(Set<String> edits) {
+        return knownOf(Task.of(Models.parse(textWith(edits))));
+    }
+
+    private List<CountedCluster.Known> knownOf(Task task) {
+        try (StoredResults results = new StoredResults(store)) {
+            return ClusterKey.of(task).stream()
+                    .flatMap(key -> new StoredLemmas(results, task, key).known().stream())
+                    .toList();
+        }
+    }
+
+    private Answer answer(CanonicalTask task, Store kept) {
+        try (Planner planner = new Planner(kept, memory, 0, 0)) {
+            return Plans.composing(planner, task.bytes(), RunRole.COMPOSITION)
+                    .answer()
+                    .join();
+        }
+    }
+
+    private static String textWith(Set<String> edits) {
+        return CHOICE.matcher(LINE).replaceAll(choice -> choice.group(edits.contains(nameOf(choice)) ? 3 : 2));
     }
 
     private static String nameOf(MatchResult choice) {

@@ -71,11 +71,11 @@ class RivalRunsTest {
     }
 
     @Test
-    void idleNodesJudgeOtherPropertiesAndAreGivenBackAsSoonAsTheyAreWanted() {
+    void idleNodesHelpALongCompositionAndAreGivenBackAsSoonAsTheyAreWanted() {
         Simulation cluster = racing(100);
         submit(cluster, SimulatedTask.search(0, 1e6, 100).composedIn(200));
         cluster.time.pass(40_000);
-        assertThat(lanes(running(cluster, 0))).containsExactlyInAnyOrder(0, 1, 2, 3);
+        assertThat(lanes(running(cluster, 0))).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
 
         cluster.submit(
                 "bob",

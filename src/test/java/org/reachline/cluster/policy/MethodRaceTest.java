@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.RunRole;
 import org.reachline.check.plan.Forecast;
 import org.reachline.check.plan.RaceTerms;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Progress;
 
 /** Runs races on made-up tasks, in which each method finds states at a steady speed. */
@@ -231,14 +232,34 @@ final class MethodRaceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "7, 0", "20, 2", "400, 4"})
-    void longShotsFollowTheProcessorTimeThatHasGoneUnused(int idleCores, int longShots) {
+    @CsvSource({"0, 0", "7, 0", "20, 1", "400, 1"})
+    void aSearchBecomesALongShotOnceEnoughProcessorTimeHasGoneUnused(int idleCores, int longShots) {
         MethodRace race = race(new Forecast(true, 50_000, 1));
         race.observe(search(2_000, 1_000), 0, composition(60_000, 100_000_000_000L, true), idleCores, 60_000);
 
         assertThat(race.decide(Set.of(), idleCores))
                 .filteredOn(Entitlement.ONE_IDLE_CORE::equals)
                 .hasSize(longShots);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2000, true, 10, 0",
+        "4000, true, 10, 7",
+        "4000, true, 3, 2",
+        "4000, true, 1, 0",
+        "8000, false, 10, 0",
+        "12000, false, 0, 3"
+    })
+    void furtherCompositionsHelpWithALongCountAndWithProperties(long millis, boolean judging, int claims, int helpers) {
+        MethodRace race = new MethodRace(new RaceTerms(true, claims, new Forecast(true, 50_000, 1)));
+        Optional<Progress> first = composition(millis, 100_000_000_000L, judging)
+                .map(progress -> progress.withJudging(judging ? new ClaimAtHand(1, claims, null) : null));
+        race.observe(search(0, 0), 0, first, 8, millis);
+
+        assertThat(race.decide(Set.of(), 8).subList(COMPOSITION + 1, RunRole.LANES))
+                .filteredOn(Entitlement.ONE_IDLE_CORE::equals)
+                .hasSize(helpers);
     }
 
     @ParameterizedTest

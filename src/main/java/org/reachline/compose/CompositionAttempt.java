@@ -158,10 +158,6 @@ final class CompositionAttempt {
     }
 
     /** Returns a composition without components, whose work holds only the explored states. */
-    Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
-        return run(task, layOut, new Restoration(List.of(), _ -> {}), ClaimSharing.ALONE);
-    }
-
     Composition run(
             Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration, ClaimSharing sharing) {
         CompositionTuning tuning = workshop.tuning();

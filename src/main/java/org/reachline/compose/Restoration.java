@@ -39,6 +39,10 @@ final class Restoration {
         this.saved = saved;
     }
 
+    static Restoration none() {
+        return new Restoration(List.of(), _ -> {});
+    }
+
     /**
      * Returns the same levels, in the order of the known diagrams wherever that can be done. The costliest have the first say. Those of
      * small configurations alone say nothing about the order of large ones, and are used only if they happen to fit.

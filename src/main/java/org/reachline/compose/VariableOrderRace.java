@@ -441,7 +441,11 @@ final class VariableOrderRace {
                 },
                 CountSaver.NONE,
                 counts);
-        return tried(() -> challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {})));
+        return tried(() -> challenger.run(
+                task,
+                meter -> layouts.build(trial.layout(), meter, (_, _) -> {}),
+                Restoration.none(),
+                scaledSharing()));
     }
 
     private @Nullable Composition tried(Supplier<Composition> trial) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.compose.layout.Grain;
 import org.reachline.compose.layout.TaskLayouts;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
@@ -44,7 +45,11 @@ public final class Compositions {
             outcomes.put(
                     "composed in layout " + layout,
                     new CompositionAttempt(guided, _ -> {})
-                            .run(task, meter -> layouts.build(layout, meter, (_, _) -> {}))
+                            .run(
+                                    task,
+                                    meter -> layouts.build(layout, meter, (_, _) -> {}),
+                                    Restoration.none(),
+                                    ClaimSharing.ALONE)
                             .outcome());
         }
         return outcomes;

@@ -142,7 +142,9 @@ public final class MethodRace {
         if (judging) {
             return composed.millis() >= LEAST_MILLIS_FOR_JUDGING_HELP ? claims - 1 : 0;
         }
-        return !composed.allKnown() && composed.millis() >= LEAST_MILLIS_FOR_COUNTING_HELP ? CountSharing.Way.OTHERS.size() : 0;
+        return !composed.allKnown() && composed.millis() >= LEAST_MILLIS_FOR_COUNTING_HELP
+                ? CountSharing.Way.OTHERS.size()
+                : 0;
     }
 
     private static Entitlement entitlement(boolean due, boolean longShot) {

@@ -56,17 +56,15 @@ class BlockNamesTest {
 
     @Test
     void aResultWithoutCountsNamesNoAuxiliaryPlace() throws IOException {
-        BlockXml hall = new BlockXml("Hall")
-                .in("KNOCK")
-                .block("bell", "E_CYCLE", "DT=T#1s")
-                .wire("Event", "KNOCK bell.START");
-        for (int number = 0; number < 8; number++) {
-            hall.in("E" + number)
-                    .block("d" + number, "Door", "OPEN=TRUE")
-                    .wire("Event", "E%1$s d%1$s.REQ".formatted(number), "bell.EO d%s.KNOCK".formatted(number));
-        }
+        Path pair = new BlockXml("Pair")
+                .in("GO", "KNOCK")
+                .block("a", "Door", "OPEN=TRUE")
+                .block("b", "Door", "OPEN=TRUE")
+                .wire("Event", "GO a.REQ", "a.CNF b.REQ", "KNOCK a.KNOCK", "KNOCK b.KNOCK")
+                .write(folder, "fbt");
 
-        assertThat(commands.check(1, hall.write(folder, "fbt"), "--verdicts-only", "--json"))
+        assertThat(commands.check(1, pair, "--verdicts-only", "--json"))
+                .contains("Pair.a.never_stops")
                 .doesNotContain("~");
     }
 

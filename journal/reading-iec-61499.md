@@ -65,6 +65,7 @@ The aim was 3 s beyond start-up, or half the converter's time. These are single 
 
 The miss is not the reader's: the converter's own net now takes 7.5 s, against 2.0 s on 0.6.0. Composition spends that on counting 29 million edges before it gives up. `--method zones` takes 1.6 s.
 The cause was too long a head start for composition, which is [partly mended](zones.md).
+Three later runs, with twice as many busy threads as cores, took 1.7, 2.9 and 3.0 s beyond start-up. About 1.1 s of that is still the head start. `RequestQueueManager` took 3.6, 6.0 and 6.7 s in the same runs, against its aim of 6. Neither was timed on a quiet machine.
 
 In `RequestQueueManager`, composition looked for a fired driver by scanning lists of a thousand. With hashing that fell from 126 to 27 samples of a profile, and the composition now ends in place of being given up.
 

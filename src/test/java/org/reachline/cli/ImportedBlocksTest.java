@@ -69,6 +69,37 @@ class ImportedBlocksTest {
     }
 
     @Test
+    void independentPartsEachKeepTheOrderOfTheirOutputs() throws IOException {
+        new BlockXml("Twice").in("REQ").out("A", "B").on("REQ", "", "A", "B").write(folder, "fbt");
+        new BlockXml("Both")
+                .in("L", "R")
+                .out("LA", "LB", "RA", "RB")
+                .block("l", "Twice")
+                .block("r", "Twice")
+                .wire("Event", "L l.REQ", "R r.REQ", "l.A LA", "l.B LB", "r.A RA", "r.B RB")
+                .write(folder, "fbt");
+        Path model = Files.writeString(folder.resolve("main.tnces"), CLOCK + """
+                import "Both.fbt"
+                module Watch {
+                  input event a, b
+                  place rest = 1, half, wrong
+                  transition first : rest -> half on a
+                  transition second : half -> rest on b
+                  transition early : rest -> wrong on b
+                }
+                configuration C {
+                  instance clock : Clock  instance plc : Both  instance left : Watch  instance right : Watch
+                  connect clock.tick -> plc.L, plc.R
+                  connect plc.LA -> left.a  connect plc.LB -> left.b  connect plc.RA -> right.a  connect plc.RB -> right.b
+                  invariant ordered : not left.wrong and not right.wrong and (plc.idle implies left.rest and right.rest)
+                  property mixed : EF (left.half and right.half)
+                  property answers : clock.tick leads to plc.RB within 0
+                }""");
+
+        assertThat(commands.check(0, model)).contains("ok");
+    }
+
+    @Test
     void timersKeepTheirMillisecondsAndFormulasNameStatesAndVariables() throws IOException {
         new BlockXml("Count")
                 .in("UP")

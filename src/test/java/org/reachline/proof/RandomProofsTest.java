@@ -35,6 +35,12 @@ class RandomProofsTest {
         assertEachKindIsOftenDecided();
     }
 
+    @Test
+    void onLinesThatWaitForOperatorsAndGuardedTimersAllThatIsProvedHolds() {
+        forEachSeed(40, seed -> ladder.compare(RandomOperatedLines.text(seed), "seed " + seed));
+        assertThat(ladder.proved.elementSet()).contains("InvariantHolds", "NoStandstill", "Holds", "LeadsTo");
+    }
+
     private void assertEachKindIsOftenDecided() {
         for (String kind : List.of("InvariantHolds", "NoDeadlock", "NoLostEvent", "NoTimeLock", "Holds", "LeadsTo")) {
             assertThat(ladder.proved.count(kind))

@@ -63,12 +63,12 @@ final class RandomOperatedLines {
                   connect c -> m.c  connect e -> m.e  connect i -> m.i
                 }
                 """.formatted(
-                index,
-                dice.between(0, PLACES - 1),
-                dice.between(0, PLACES - 1),
-                IntStream.range(0, PLACES).mapToObj(this::stepsFrom).collect(Collectors.joining()),
-                dice.chance(0.2) ? "transition tick : idle[2 + d, inf] -> idle" : "",
-                dice.chance(0.75) ? "instance rest : Rest%d(d)".formatted(index) : "");
+                        index,
+                        dice.between(0, PLACES - 1),
+                        dice.between(0, PLACES - 1),
+                        IntStream.range(0, PLACES).mapToObj(this::stepsFrom).collect(Collectors.joining()),
+                        dice.chance(0.2) ? "transition tick : idle[2 + d, inf] -> idle" : "",
+                        dice.chance(0.75) ? "instance rest : Rest%d(d)".formatted(index) : "");
     }
 
     /** The first place's step takes time, so that most rounds do. */
@@ -120,8 +120,9 @@ final class RandomOperatedLines {
             text.append("  instance s%1$d : Station%1$d(%2$d)  connect s%3$d.o -> s%1$d.c  connect s%4$d.o -> s%1$d.e\n"
                     .formatted(index, index == slow ? 1 : 0, (index + 1) % STATIONS, (index + 2) % STATIONS));
         }
-        return text + "  connect s0.v -> s1.i, s2.i  invariant few : %s + %s + %s <= 2  property own : %s\n}\n"
-                .formatted(place(), place(), place(), claim());
+        return text
+                + "  connect s0.v -> s1.i, s2.i  invariant few : %s + %s + %s <= 2  property own : %s\n}\n"
+                        .formatted(place(), place(), place(), claim());
     }
 
     private String claim() {

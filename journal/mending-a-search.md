@@ -112,6 +112,8 @@ A complete count is trusted as it is. So a release that changes what a level's v
 - **Dead holders.** Each attempt waited anew for the holders of a checkpoint. The leader now says for how long each node has been away, and that counts as waiting.
 - **The rehash near the end.** An untimed search takes a new shard function only if its group grows by half, or if it stores at most 16 states for each pending one.
   That was not enough: a move between the same owners still stopped Kanban 8 for 2 s of 13, at 97% of its states. So a group is no longer balanced anew while its frontier has lately fallen below half of its greatest width. The longest stand in six searches was then 0.6 s.
+  Six were too few: another model saw a stand of 1.7 to 1.9 s, at 99% or more, in 3 of 37 searches. The log of one showed a move of 2.1 s. A slow node had drawn the tail out to over 40% of the search's time, so the frontier counted as staying narrow.
+  Each further halving now starts that time again (`FrontierTrend`). The longest stand in 45 further searches, on a busier machine, was 0.7 s.
 - **A search that seemed to start anew on an overloaded machine.** By reading, a lone node spaced its checkpoints by 60 times the cost of the last. A first one that took 0.35 s thus put the second beyond 20 s. They now risk two thirds of the work at most. I did not reproduce the failure.
 - **Lending** of words between owners is gone. It had gained nothing in two trials, and lent states had no owner that could fire them again.
 

@@ -1,0 +1,36 @@
+package org.reachline.explore.coordinator;
+
+/** Tells a frontier that is running out from one that has only become narrow and stays so. For one thread. */
+final class FrontierTrend {
+    /** A frontier that has not halved again for this part of the search's time is taken to stay. */
+    private static final double PART_TO_SETTLE = 0.4;
+
+    private final long startNanos;
+    private long widest;
+
+    /** The width at its last halving, or the greatest width while it has at least half of that. */
+    private long level;
+
+    private long halvedNanos;
+    private long nowNanos;
+
+    FrontierTrend(long startNanos) {
+        this.startNanos = startNanos;
+    }
+
+    void observe(long width, long nanos) {
+        nowNanos = nanos;
+        widest = Math.max(widest, width);
+        if (2 * width >= widest) {
+            level = widest;
+        } else if (2 * width < level) {
+            level = width;
+            halvedNanos = nanos;
+        }
+    }
+
+    /** Whether it has under half of its greatest width, and has lately halved. */
+    boolean isFalling() {
+        return level < widest && nowNanos - halvedNanos <= PART_TO_SETTLE * (nowNanos - startNanos);
+    }
+}

@@ -100,6 +100,11 @@ final class ClusterCount {
         return Math.max(ownWork, sparedWork);
     }
 
+    /** Whether finding its moments took real work, which no lemma spared. */
+    boolean wasComputed() {
+        return sparedWork == 0 && ownWork >= LEAST_AWAITED_WORK;
+    }
+
     long sparedWork() {
         return sparedWork;
     }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -116,6 +117,10 @@ final class CompositionAttempt {
         return interim == null ? Long.MAX_VALUE : interim.get().undecidedClaims();
     }
 
+    boolean hasCounts() {
+        return interim != null;
+    }
+
     /** Whether it has found all reachable moments. */
     boolean searched() {
         return searched;
@@ -216,7 +221,10 @@ final class CompositionAttempt {
                 }
             };
             show(counted, Collections.nCopies(task.claims().size(), Verdict.UNDECIDED), untracedLocks);
-            Set<Integer> restored = Set.copyOf(unchanged.keySet());
+            // One that proved unchanged only after it was computed has new lemmas, with the entries of this task.
+            Set<Integer> restored = unchanged.keySet().stream()
+                    .filter(index -> !reachability.clusterOf(index).wasComputed())
+                    .collect(Collectors.toUnmodifiableSet());
             counts.counted(() -> CountCopy.of(symbolic, reachability, shares, restored));
             List<Verdict> verdicts;
             if (task.claims().isEmpty()) {

@@ -49,7 +49,7 @@ public interface CountSharing {
     /** Hears the {@link #usualOrderWork} that this count has shown, if it has tried other orders. */
     default void ordersTried(long usualOrderWork) {}
 
-    /** Comes about every millisecond until all states are found. It may throw to end the composition. */
+    /** Comes about every millisecond until the states and edges are counted. It may throw to end the composition. */
     default void pollWhileCounting() {}
 
     /** Hears, before any claim is judged, that a known cluster has the very states and moments that it had. */

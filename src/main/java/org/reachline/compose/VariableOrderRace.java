@@ -73,7 +73,7 @@ final class VariableOrderRace {
     private long nextKnockout;
     private long nextRaceAfresh;
     private long statesKnown;
-    private boolean hasAllStates;
+    private boolean hasCounts;
     private boolean polling;
     private boolean begun;
     private boolean hasUnreportedTrials;
@@ -470,14 +470,14 @@ final class VariableOrderRace {
             statesKnown = Math.max(statesKnown, attempt.statesKnown());
         }
         if (attempt.searched()) {
-            hasAllStates = true;
             budget.allStatesKnown();
         }
         attempt.takeInterim().ifPresent(outcome -> budget.interim(ofWholeTask(outcome), List.copyOf(components)));
         budget.judging(attempt.judging());
         polling = true;
         budget.poll(statesKnown);
-        if (!hasAllStates) {
+        hasCounts |= attempt.hasCounts();
+        if (!hasCounts) {
             counts.pollWhileCounting();
         }
         polling = false;

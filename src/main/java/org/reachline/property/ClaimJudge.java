@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
@@ -130,14 +129,14 @@ public final class ClaimJudge {
                 new ArrayDeque<>(Lists.transform(properties, claims -> new Waiting(claims, ClaimTurn.FIRST_ROUNDS)));
         while (queue.size() > 1) {
             Waiting next = queue.remove();
-            if (!ClaimTurn.suffices(next.rounds(), () -> judge(next.claims(), _ -> false))) {
+            if (!adopts(next.claims()) && !ClaimTurn.suffices(next.rounds(), () -> judge(next.claims(), _ -> false))) {
                 queue.add(new Waiting(next.claims(), LongMath.saturatedMultiply(next.rounds(), TURN_GROWTH)));
             }
         }
         return queue.isEmpty() ? List.of() : queue.remove().claims();
     }
 
-    /** Returns the indexes of the claims, with those of one local property together. Cheap ones come first, so that a time limit costs the fewest. */
+    /** Returns the indexes of the claims, with those of one local property together. Cheap ones come first, so that a time limit costs the fewest, unless this run only helps another. */
     private List<List<Integer>> byProperty() {
         Map<Object, List<Integer>> groups = new LinkedHashMap<>();
         for (int index = 0; index < task.claims().size(); index++) {
@@ -147,12 +146,12 @@ public final class ClaimJudge {
                     .add(index);
         }
         ListMultimap<ClaimCost, List<Integer>> byCost = Multimaps.index(
-                observer.sharing().inOrder(List.copyOf(groups.values())),
-                claims -> ClaimCost.of(task.claims().get(claims.getFirst())));
-        return byCost.keySet().stream()
+                groups.values(), claims -> ClaimCost.of(task.claims().get(claims.getFirst())));
+        List<List<Integer>> cheapestFirst = byCost.keySet().stream()
                 .sorted(ClaimCost.CHEAPEST_FIRST)
                 .flatMap(cost -> byCost.get(cost).stream())
-                .collect(Collectors.toCollection(ArrayList::new));
+                .toList();
+        return new ArrayList<>(observer.sharing().inOrder(cheapestFirst));
     }
 
     /** The observer hears of the last verdict before its trace is sought, or else when it turns out to need none. */

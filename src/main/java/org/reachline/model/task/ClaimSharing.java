@@ -17,7 +17,7 @@ public interface ClaimSharing {
         return Optional.empty();
     }
 
-    /** Puts the properties into this run's order, so that each run begins with other ones. */
+    /** Puts the properties, which come cheapest first, into this run's order, so that each run begins with other ones. */
     default <T> List<T> inOrder(List<T> properties) {
         return properties;
     }

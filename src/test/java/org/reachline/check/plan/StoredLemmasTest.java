@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.RunRole;
@@ -61,7 +62,7 @@ final class StoredLemmasTest {
               transition start : idle[0, <patience:1|3>] -> busy when allowed
               transition finish : busy[least, most] -> ready
               transition clear : ready[1, 1] -> idle }
-            module Latch { input event hit  place open = 1, shut  transition close : open[<closing:5|0>, 9] -> shut on hit }
+            module Latch { input event hit  place open = 1, shut  transition close : open -> shut on hit }
             module Fitter(time) { output event tried = test  place away = 1, back
               transition test : away[1, time] -> back }
             configuration Change { instance tool : Tool  instance fitter : Fitter(<2|3>)  connect fitter.tried -> tool.used }
@@ -106,6 +107,21 @@ final class StoredLemmasTest {
         assertThat(reusedAfter("Abegin", "Bbegin")).doesNotContain("ARun", "BRun");
     }
 
+    /** Only the way in has changed, and with it whether the moment of entry is a state. */
+    @Test
+    void equalMomentsWithOtherEntriesAreCountedAgain() {
+        String line = """
+                module Clock { place running = 1  transition strike : running[9, 9] -> running }
+                module Fitter { place away = 1, back  transition arrive : away[%d, %<d] -> back }
+                configuration Setup { instance clock : Clock  instance fitter : Fitter }
+                configuration Run { instance clock : Clock }
+                initial Setup  urgent switch go : Setup -> Run when fitter.back keep clock
+                """;
+        check(line.formatted(2), store);
+
+        assertThat(check(line.formatted(3), store).reused()).isEmpty();
+    }
+
     @Test
     void aLemmaWithFewerEntriesIsExtended() {
         check(Set.of("Abegin", "Bbegin"), store);
@@ -124,17 +140,29 @@ final class StoredLemmasTest {
         assertThat(after.reused()).doesNotContain("ARun", "AHold");
     }
 
-    /**
-     * With more patience, a clock that had stopped runs on, which only the ticks show. With the latch's earlier window, a step that left it
-     * open now shuts it.
-     */
+    /** In the first case a clock that had stopped now runs on, which only the ticks show. In the second, a step now takes the part along. */
     @ParameterizedTest
-    @ValueSource(strings = {"patience", "closing"})
-    void aWiderWindowThatRemovesBehaviourTakesNoMomentsFromTheNarrowerOne(String edit) {
-        check(Set.of("Aslow"), store);
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "[0, 1] -> passed when open | [0, 5] -> passed when open",
+                "[5, 8] -> passed on opening | [1, 8] -> passed on opening"
+            })
+    void aWiderWindowThatRemovesBehaviourTakesNoMomentsFromTheNarrowerOne(String narrow, String wide) {
+        String line = """
+                module Part { input condition open  input event opening  place waiting = 1, passed
+                  transition pass : waiting%s }
+                module Door { output condition open = ajar  output event opening = swing  place shut = 1, ajar
+                  transition swing : shut[4, 4] -> ajar }
+                configuration Line { instance part : Part  instance door : Door
+                  connect door.open -> part.open  connect door.opening -> part.opening }
+                """;
+        check(line.formatted(narrow), store);
 
-        assertThat(knownAfter(Set.of("Aslow", edit))).anyMatch(known -> !known.isExact());
-        assertThat(reusedAfter("Aslow", edit)).doesNotContain("ARun", "AHold");
+        assertThat(knownOf(Task.of(Models.parse(line.formatted(wide)))))
+                .singleElement()
+                .matches(known -> !known.isExact());
+        assertThat(check(line.formatted(wide), store).reused()).isEmpty();
     }
 
     @ParameterizedTest
@@ -248,9 +276,12 @@ final class StoredLemmasTest {
         return check(Set.of(edits), store).reused();
     }
 
-    /** Also asserts that the counts, the faults and the verdicts are the interpreter's. */
     private Checked check(Set<String> edits, Store kept) {
-        String text = textWith(edits);
+        return check(textWith(edits), kept);
+    }
+
+    /** Also asserts that the counts, the faults and the verdicts are the interpreter's. */
+    private Checked check(String text, Store kept) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
         CanonicalTask canonical = CanonicalTask.of(task);

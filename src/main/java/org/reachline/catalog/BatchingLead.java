@@ -114,6 +114,11 @@ final class BatchingLead implements Catalog.Lead {
     }
 
     @Override
+    public Set<String> appointed() {
+        return healer.appointments().appointed();
+    }
+
+    @Override
     public long freeBytes() {
         return replica.freeBytesOfMajority();
     }

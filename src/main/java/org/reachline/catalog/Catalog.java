@@ -83,6 +83,11 @@ public interface Catalog {
         /** Offers the nodes from which this lead may choose members and witnesses. It chooses none before the first call. */
         default void noteWorkers(Workers workers) {}
 
+        /** Returns the names of the members that a leader has chosen, and not the operator. It reads like {@link #get}. */
+        default Set<String> appointed() {
+            return Set.of();
+        }
+
         /** Completes once a majority has confirmed, after this call, that this lead stands. */
         CompletableFuture<Void> confirm();
 

@@ -171,7 +171,7 @@ final class CatalogRequestHandler implements AutoCloseable {
     private CompletableFuture<Boolean> noteSuccession(String former, String successor) throws IOException {
         BatchingLead held = requireLead();
         Group members = replica().members();
-        boolean isAppointed = held.healer().appointments().appointed().contains(successor);
+        boolean isAppointed = held.appointed().contains(successor);
         return Successions.note(held, isAppointed ? members.without(successor) : members, former, successor);
     }
 

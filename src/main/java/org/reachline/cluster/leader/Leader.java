@@ -122,6 +122,7 @@ public final class Leader {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             metrics.review();
             catalog.noteWorkers(scheduler.workers());
+ scheduler.noteAppointed(catalog.appointed());
             lead.jobs()
                     .forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
             if (scheduler.settled()) {

@@ -18,7 +18,9 @@ record NodeShare(int threads, long memoryBytes) {
     static NodeShare of(LocalClusterLayout layout) {
         long fairBytes = Math.max(
                 LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * Machine.memoryBytes() / layout.nodes()) - OVERHEAD_BYTES);
-        int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / layout.nodes());
+        // With five members, three mostly take no work.
+        int working = layout.members() == 5 ? layout.nodes() - 3 : layout.nodes();
+        int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / working);
         return new NodeShare(
                 layout.threads() == 0 ? fairThreads : layout.threads(),
                 layout.memoryBytes() == 0 ? fairBytes : layout.memoryBytes());

@@ -193,6 +193,11 @@ final class CrashAttribution {
                         || losses.stream().map(NodeLoss::origin).distinct().count() >= LOSSES_TO_SUSPECT);
     }
 
+    /** Whether some origin has been lost under it so often that only a try elsewhere can tell why. */
+    boolean wasTriedInVain() {
+        return anyTriedInVain;
+    }
+
     /** Whether it is kept from any nodes that it could otherwise have. */
     boolean narrowed(long nowMillis) {
         return nowMillis < shunsAnyUntilMillis || anyTriedInVain || confined();

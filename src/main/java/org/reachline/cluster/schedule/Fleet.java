@@ -28,6 +28,9 @@ import org.reachline.platform.transport.Peer;
  * they are the last to get any, and the larger the cluster the less they get.
  */
 final class Fleet {
+    /** From this many nodes on, a majority of the members, and at least three, take only work that cannot do without them. */
+    private static final int SHIELDED_MEMBERS_NODES = 8;
+
     /** From this many nodes on, members drive no jobs and hold no part of the store. */
     private static final int SPARED_MEMBERS_NODES = 12;
 
@@ -37,7 +40,8 @@ final class Fleet {
     /** From this many nodes on, no member does. */
     private static final int DEDICATED_MEMBERS_NODES = 200;
 
-    private static final int SPARES = 3;
+    private static final int LEAST_SHIELDED_MEMBERS = 3;
+ private static final int SPARES = 3;
     private static final int REMEMBERED_LOSSES = 1_000;
 
     /** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
@@ -50,6 +54,10 @@ final class Fleet {
     final boolean local;
 
     final HeapTrials heapTrials = new HeapTrials();
+
+    /** The names of the members that a leader has chosen. */
+    Set<String> appointed = Set.of();
+
 
     private final Peer leader;
     private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
@@ -64,10 +72,12 @@ final class Fleet {
     private final Map<WorkerHost, Missing> silentDisks = new HashMap<>();
 
     private Set<String> catalog = Set.of();
+ private Set<String> shielded = Set.of();
     private List<WorkerHost> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
     private boolean slowNodesSetAside;
+ private boolean membersNeeded;
     private int drainedNodes;
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
@@ -82,6 +92,12 @@ final class Fleet {
     void setCatalog(List<Peer> members) {
         catalog = members.stream().map(Peer::name).collect(Collectors.toSet());
         hosts.values().forEach(host -> host.catalogMember = isMember(host));
+        shielded = catalog.stream()
+                .sorted(Comparator.<String, Boolean>comparing(name -> !name.equals(leader.name()))
+                        .thenComparing(appointed::contains)
+                        .thenComparing(Comparator.naturalOrder()))
+                .limit(Math.max(LEAST_SHIELDED_MEMBERS, catalog.size() / 2 + 1))
+                .collect(Collectors.toSet());
     }
 
     /** Notes that the cluster may have had this many nodes just now. */
@@ -286,12 +302,32 @@ final class Fleet {
     List<WorkerHost> usable(long nowMillis) {
         if (nowMillis >= usableUntilMillis) {
             usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
-            usable = withDisk().stream()
+            List<WorkerHost> roomy = withDisk();
+            usable = (membersNeeded ? roomy : unshielded(roomy)).stream()
                     .filter(heardJustBefore(nowMillis).and(this::works).and(this::welcomesWork))
                     .sorted(Comparator.comparing(this::isMember))
                     .toList();
         }
         return usable;
+    }
+
+    /** Leaves out the members that are kept from work, so that no job can take the catalog down, unless only they are left to do it. */
+    List<WorkerHost> unshielded(List<WorkerHost> candidates) {
+        List<WorkerHost> others = candidates.stream().filter(host -> !shields(host)).toList();
+        return others.stream().allMatch(WorkerHost::leaving) ? candidates : others;
+    }
+
+    /** Returns those of the {@linkplain #usable usable} nodes that any work may have. */
+    List<WorkerHost> openToAll(List<WorkerHost> usableNodes) {
+        return membersNeeded ? unshielded(usableNodes) : usableNodes;
+    }
+
+    /** Says whether some run cannot do without the shielded members. They are usable only then. */
+    void noteMembersNeeded(boolean needed) {
+        if (needed != membersNeeded) {
+            membersNeeded = needed;
+            usableUntilMillis = Long.MIN_VALUE;
+        }
     }
 
     /** Returns those whose disk has room, or all if none that takes tasks has. */
@@ -324,6 +360,10 @@ final class Fleet {
     private Predicate<WorkerHost> heardJustBefore(long nowMillis) {
         long sinceMillis = nowMillis - quietMillis();
         return host -> host.heardMillis > sinceMillis;
+    }
+
+    private boolean shields(WorkerHost host) {
+        return size() >= SHIELDED_MEMBERS_NODES && shielded.contains(host.peer().name());
     }
 
     private boolean works(WorkerHost host) {

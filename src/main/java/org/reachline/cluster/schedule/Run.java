@@ -69,6 +69,8 @@ final class Run {
 
     private boolean awaitsFurtherStates;
 
+    private boolean needsMembers;
+
     /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
     @Nullable
     Broken broken;
@@ -211,8 +213,18 @@ final class Run {
         return roomy.isEmpty() ? hosts : roomy;
     }
 
+    /**
+     * Finds out whether it needs the catalog's members beside so many other nodes: for its {@code --spread}, for their memory, or for the one
+     * try that tells bad nodes from work that ends them.
+     */
+    boolean reviewNeedOfMembers(int otherNodes, int otherCores) {
+        needsMembers = spread() > otherNodes || retries.coresForMemory() > otherCores || suspicion.wasTriedInVain();
+        return needsMembers;
+    }
+
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
-    List<WorkerHost> allowedAmong(List<WorkerHost> usable, Fleet fleet, long nowMillis) {
+    List<WorkerHost> allowedAmong(List<WorkerHost> offered, Fleet fleet, long nowMillis) {
+        List<WorkerHost> usable = needsMembers ? offered : fleet.openToAll(offered);
         return fleet.heapTrials.openTo(
                 task.waiters,
                 attempt == null

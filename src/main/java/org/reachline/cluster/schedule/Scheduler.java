@@ -183,10 +183,11 @@ public final class Scheduler {
         if (now() < dispatchAtMillis) {
             return false;
         }
-        List<WorkerHost> usable = fleet.usable(now());
+        reviewNeedOfMembers();
+ List<WorkerHost> usable = fleet.usable(now());
         dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         clearNodesForTrials(usable);
-        drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || mayHurry(job));
+        drivers.dispatch(() -> fleet.offCatalog(fleet.openToAll(usable)), job -> !takingOver || mayHurry(job));
         turns.review(sharing.idleCores(), now());
         if (!takingOver) {
             sharing.share(usable, now());
@@ -252,6 +253,11 @@ public final class Scheduler {
         return fleet.background().stream().map(WorkerHost::peer).toList();
     }
 
+    /** Notes which of the catalog's members are workers that a leader has chosen. */
+    public void noteAppointed(Set<String> members) {
+        fleet.appointed = members;
+    }
+
     /** Returns the nodes from which the catalog may choose its members. */
     public Catalog.Workers workers() {
         return new Catalog.Workers(
@@ -299,6 +305,16 @@ public final class Scheduler {
             handleAttempt(held.host(), held.report());
             noteStarted();
         }
+    }
+
+    private void reviewNeedOfMembers() {
+        List<WorkerHost> others = fleet.openToAll(fleet.usable(now()));
+        int cores = WorkerHost.coresOf(others);
+        boolean needed = false;
+        for (Run run : runs.all()) {
+            needed |= run.reviewNeedOfMembers(others.size(), cores);
+        }
+        fleet.noteMembersNeeded(needed);
     }
 
     private void clearNodesForTrials(List<WorkerHost> usable) {

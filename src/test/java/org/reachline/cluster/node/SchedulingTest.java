@@ -35,8 +35,7 @@ class SchedulingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {24, 200})
-    void theLeaderOfALargeClusterTakesNoTaskHoweverMuchWaits(int nodes) {
+    @ValueSource(ints = {8, 24, 200}) void theMembersOfALargeClusterTakeNoTaskHoweverMuchWaits(int nodes) {
         Simulation cluster = Simulation.settled(nodes);
         cluster.submit("ann", NO_REUSE, tasks(0, 2 * nodes, 1e9));
 
@@ -46,7 +45,8 @@ class SchedulingTest {
                         .flatMap(attempt -> attempt.group.members().stream())
                         .map(member -> member.node().peer)
                         .distinct())
-                .hasSize(nodes - (nodes < 200 ? 1 : cluster.members.size()));
+                .hasSize(nodes - cluster.members.size())
+                .doesNotContainAnyElementsOf(cluster.members);
     }
 
     @Test
@@ -63,12 +63,11 @@ class SchedulingTest {
         cluster.finish(HOUR_MILLIS);
         assertThat(other.tookMillis()).isLessThan((long) newcomer.task.millisOn(16) + 4_500);
         assertThat(cluster.attempts).hasSize(2);
-        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(99);
+        assertThat(cluster.attempts.getFirst().group.cores()).isEqualTo(97);
     }
 
     @Test
-    void aGroupGivesUpItsNodesWhileItsFirstComposes() {
-        Simulation cluster = Simulation.settled(20);
+    void aGroupGivesUpItsNodesWhileItsFirstComposes() { Simulation cluster = withWorkers(20);
         Estimate searchedBefore = new Estimate(500_000, 100);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 0, 60_000, 1, 1, searchedBefore, true)));
         cluster.time.pass(1_000);
@@ -272,8 +271,7 @@ class SchedulingTest {
     }
 
     @Test
-    void theManyTinyTasksOfAShortJobPassABacklogSideBySide() {
-        Simulation cluster = Simulation.settled(8);
+    void theManyTinyTasksOfAShortJobPassABacklogSideBySide() { Simulation cluster = withWorkers(8);
         for (int job = 0; job < 30; job++) {
             cluster.submit("owner-" + job, NO_REUSE, List.of(SimulatedTask.composition(job, 1_000)));
         }
@@ -314,8 +312,7 @@ class SchedulingTest {
     }
 
     @Test
-    void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() {
-        Simulation cluster = Simulation.settled(8);
+    void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() { Simulation cluster = withWorkers(8);
         cluster.submit("ann", NO_REUSE, tasks(0, 8, 4e8));
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
@@ -521,8 +518,7 @@ class SchedulingTest {
     }
 
     @Test
-    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() {
-        Simulation cluster = Simulation.settled(8);
+    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() { Simulation cluster = Simulation.settled(7);
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
         cluster.time.pass(10_000);
         long earlier = cluster.attempts.getLast().progress().states();
@@ -530,8 +526,8 @@ class SchedulingTest {
         int before = cluster.attempts.size();
         cluster.node(cluster.catalog.leader()).crash();
         cluster.time.pass(8_000);
-        assertThat(cluster.attempts.get(before).spec.members()).hasSize(7);
-        assertThat(earlier).isGreaterThan(30_000_000).isLessThan(cluster.attempts.get(before).resumedStates);
+        assertThat(cluster.attempts.get(before).spec.members()).hasSize(6);
+        assertThat(earlier).isGreaterThan(26_250_000).isLessThan(cluster.attempts.get(before).resumedStates);
     }
 
     @Test
@@ -559,8 +555,7 @@ class SchedulingTest {
     }
 
     @Test
-    void aGroupWhoseLinksFailAgainAndAgainIsHalved() {
-        Simulation cluster = Simulation.settled(16);
+    void aGroupWhoseLinksFailAgainAndAgainIsHalved() { Simulation cluster = withWorkers(16);
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
         cluster.time.pass(8_000);
         for (int failure = 0; failure < 2; failure++) {
@@ -617,5 +612,10 @@ class SchedulingTest {
         return cluster.attempts.stream()
                 .filter(attempt -> attempt.task.id() == task)
                 .toList();
+    }
+
+    /** Has so many nodes beside the catalog's members, which take no work. */
+    private static Simulation withWorkers(int workers) {
+        return Simulation.settled(workers + 3);
     }
 }

@@ -1,0 +1,115 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Random faults under steady writes, while the leader changes the members and the witnesses by itself. A minority's worth of disks keeps going back
+ * to older images. The seed fixes the faults, though not the threads' timing. For a long run, set {@code -Dreachline.torture.rounds} and {@code
+ * -Dreachline.torture.seed}.
+ */
+class HealingTortureTest {
+    private static final int ROUNDS = Integer.getInteger("reachline.torture.rounds", 1);
+    private static final long SEED = Long.getLong("reachline.torture.seed", 1);
+    private static final int FAULTS_PER_ROUND = 6;
+    private static final List<String> WORKERS = List.of("v", "w", "x");
+
+    /** The longer ones outlast the waits for an absent member, and for its replacement. */
+    private static final List<Integer> PAUSES_MILLIS = List.of(100, 1_000, 4_000, 8_000);
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void noAcknowledgedWriteIsLostAndNoOperatorIsNeeded(int named) throws IOException {
+        SplittableRandom random = new SplittableRandom(SEED * 10 + named);
+        History history = new History(random.split());
+        try (TestGroup group = new TestGroup(root, named)) {
+            List<String> nodes = new ArrayList<>(group.names);
+            nodes.addAll(WORKERS);
+            List<String> badDisks = group.names.subList(0, named / 2);
+            group.start(WORKERS);
+            group.healFromNowOn();
+            group.awaitPermit();
+            for (int round = 0; round < ROUNDS; round++) {
+                for (int fault = 0; fault < FAULTS_PER_ROUND; fault++) {
+                    Collections.shuffle(nodes, random);
+                    inject(group, nodes, badDisks, history, random);
+                    write(group, history, PAUSES_MILLIS.get(random.nextInt(PAUSES_MILLIS.size())));
+                }
+                group.network.heal();
+                startAllOf(group, nodes);
+                history.check(TestGroup.await(() -> group.member(group.leader()).lead()));
+            }
+        }
+        assertThat(history.acknowledgedWrites()).isPositive();
+        LoggerFactory.getLogger(HealingTortureTest.class)
+                .info("{} members: {} writes in {} terms", named, history.acknowledgedWrites(), history.terms());
+    }
+
+    private static void inject(
+            TestGroup group, List<String> shuffled, List<String> badDisks, History history, SplittableRandom random)
+            throws IOException {
+        switch (random.nextInt(6)) {
+            case 0 -> group.stop(shuffled.subList(0, 1 + random.nextInt(2)));
+            case 1 -> group.leads().keySet().forEach(group.network::isolate);
+            case 2 -> {
+                group.network.heal();
+                startAllOf(group, shuffled);
+            }
+            case 3 -> cutPower(group, shuffled, shuffled.getFirst(), List.of());
+            default -> {
+                // The last writes reach the bad disks, and as few others as the members allow.
+                group.network.heal();
+                startAllOf(group, shuffled);
+                for (String name : badDisks) {
+                    group.stop(name);
+                    group.backUp(name);
+                    group.start(name);
+                    write(group, history, 1_000);
+                }
+                List<String> sound = new ArrayList<>(group.awaitRun(group.leader()).members().names());
+                sound.removeAll(badDisks);
+                Collections.shuffle(sound, random);
+                group.stop(sound.subList(1, 1 + sound.size() / 2));
+                write(group, history, 2_000);
+                cutPower(group, shuffled, sound.getFirst(), badDisks);
+            }
+        }
+    }
+
+    private static void cutPower(TestGroup group, List<String> nodes, String absent, List<String> images)
+            throws IOException {
+        group.stop(group.runningNames());
+        for (String name : images) {
+            group.restoreAsImage(name);
+        }
+        group.network.heal();
+        group.start(nodes.stream().filter(name -> !name.equals(absent)).toList());
+    }
+
+    private static void write(TestGroup group, History history, int millis) {
+        for (Stopwatch time = Stopwatch.createStarted(); time.elapsed().compareTo(Duration.ofMillis(millis)) < 0; ) {
+            history.write(group.leads());
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    private static void startAllOf(TestGroup group, List<String> nodes) throws IOException {
+        group.start(nodes.stream().filter(name -> group.member(name) == null).toList());
+    }
+}

@@ -1,5 +1,6 @@
 package org.reachline.cluster.leader;
 
+import java.util.Set;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
@@ -122,9 +123,14 @@ public final class Leader {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             metrics.review();
             catalog.noteWorkers(scheduler.workers());
- scheduler.noteAppointed(catalog.appointed());
+ Set<String> appointed = catalog.appointed();
+            scheduler.noteAppointed(appointed);
+            // The operator cannot know whom to restart with another retention, if appointed members count too.
+            List<Peer> named = lead.catalogMembers().get().stream()
+                    .filter(member -> !appointed.contains(member.name()))
+                    .toList();
             lead.jobs()
-                    .forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
+                    .forgetOldJobs(retention.review(named).orElse(FOR_EVER));
             if (scheduler.settled()) {
                 lost.review();
             }

@@ -24,11 +24,12 @@ import org.slf4j.LoggerFactory;
 class HealingTortureTest {
     private static final int ROUNDS = Integer.getInteger("reachline.torture.rounds", 1);
     private static final long SEED = Long.getLong("reachline.torture.seed", 1);
-    private static final int FAULTS_PER_ROUND = 6;
+    private static final int FAULTS_PER_ROUND = 4;
+ private static final int FULL_SIZE = 5;
     private static final List<String> WORKERS = List.of("v", "w", "x");
 
     /** The longer ones outlast the waits for an absent member, and for its replacement. */
-    private static final List<Integer> PAUSES_MILLIS = List.of(100, 1_000, 4_000, 8_000);
+    private static final List<Integer> PAUSES_MILLIS = List.of(100, 4_000, 4_000, 8_000);
 
     @TempDir
     Path root;
@@ -68,15 +69,17 @@ class HealingTortureTest {
             case 0 -> group.stop(shuffled.subList(0, 1 + random.nextInt(2)));
             case 1 -> group.leads().keySet().forEach(group.network::isolate);
             case 2 -> {
-                group.network.heal();
-                startAllOf(group, shuffled);
+                // The power goes at about the time at which the leader replaces a member.
+                calmDown(group, shuffled, history);
+                group.stop(group.awaitRun(group.leader()).members().names().get(random.nextInt(FULL_SIZE)));
+                write(group, history, 6_500 + random.nextInt(2_000));
+                cutPower(group, shuffled, shuffled.getFirst(), List.of());
             }
             case 3 -> cutPower(group, shuffled, shuffled.getFirst(), List.of());
             default -> {
                 // The last writes reach the bad disks, and as few others as the members allow.
-                group.network.heal();
-                startAllOf(group, shuffled);
-                for (String name : badDisks) {
+                calmDown(group, shuffled, history);
+ for (String name : badDisks) {
                     group.stop(name);
                     group.backUp(name);
                     group.start(name);
@@ -90,6 +93,17 @@ class HealingTortureTest {
                 cutPower(group, shuffled, sound.getFirst(), badDisks);
             }
         }
+    }
+
+    /** Ends all faults, and waits until the catalog has all its named members, five in all, and a permit. */
+    private static void calmDown(TestGroup group, List<String> nodes, History history) throws IOException {
+        group.network.heal();
+        startAllOf(group, nodes);
+        TestGroup.awaitTrue(() -> {
+            history.write(group.leads());
+            List<String> members = group.awaitPermit().members().names();
+            return members.size() == FULL_SIZE && members.containsAll(group.names);
+        });
     }
 
     private static void cutPower(TestGroup group, List<String> nodes, String absent, List<String> images)

@@ -22,3 +22,11 @@ The leader refused a node of any other build, even for one changed line of the l
 
 A run with `--spread`, or one that has lacked memory, keeps to the build with the most memory. Otherwise it would wait for a group that cannot be had. It may go to disk sooner during an upgrade.
 Every simulated test now asserts that no group has two builds.
+
+## Measured
+
+Six nodes as real processes on a busy machine, one run each. The second build was the same jar with one more file.
+
+- 61 revisions and a search of 4.1e9 states ran while each node in turn got `TERM` and came back on the second build. All six nodes were in session after each step, no job failed, and the slowest submission took 0.3 s.
+  All 62 results equalled those of a calm run. The long search shrank from five nodes to three and ended on the old build.
+- Three nodes were killed in that search, and started on the second build. It resumed with 201 of its 205 million states, and had the same count.

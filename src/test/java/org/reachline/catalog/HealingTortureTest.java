@@ -25,7 +25,7 @@ class HealingTortureTest {
     private static final int ROUNDS = Integer.getInteger("reachline.torture.rounds", 1);
     private static final long SEED = Long.getLong("reachline.torture.seed", 1);
     private static final int FAULTS_PER_ROUND = 4;
- private static final int FULL_SIZE = 5;
+    private static final int FULL_SIZE = 5;
     private static final List<String> WORKERS = List.of("v", "w", "x");
 
     /** The longer ones outlast the waits for an absent member, and for its replacement. */
@@ -79,13 +79,14 @@ class HealingTortureTest {
             default -> {
                 // The last writes reach the bad disks, and as few others as the members allow.
                 calmDown(group, shuffled, history);
- for (String name : badDisks) {
+                for (String name : badDisks) {
                     group.stop(name);
                     group.backUp(name);
                     group.start(name);
                     write(group, history, 1_000);
                 }
-                List<String> sound = new ArrayList<>(group.awaitRun(group.leader()).members().names());
+                List<String> sound =
+                        new ArrayList<>(group.awaitRun(group.leader()).members().names());
                 sound.removeAll(badDisks);
                 Collections.shuffle(sound, random);
                 group.stop(sound.subList(1, 1 + sound.size() / 2));

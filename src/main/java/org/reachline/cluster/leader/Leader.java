@@ -1,10 +1,10 @@
 package org.reachline.cluster.leader;
 
-import java.util.Set;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
@@ -123,14 +123,13 @@ public final class Leader {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
             metrics.review();
             catalog.noteWorkers(scheduler.workers());
- Set<String> appointed = catalog.appointed();
+            Set<String> appointed = catalog.appointed();
             scheduler.noteAppointed(appointed);
             // The operator cannot know whom to restart with another retention, if appointed members count too.
             List<Peer> named = lead.catalogMembers().get().stream()
                     .filter(member -> !appointed.contains(member.name()))
                     .toList();
-            lead.jobs()
-                    .forgetOldJobs(retention.review(named).orElse(FOR_EVER));
+            lead.jobs().forgetOldJobs(retention.review(named).orElse(FOR_EVER));
             if (scheduler.settled()) {
                 lost.review();
             }

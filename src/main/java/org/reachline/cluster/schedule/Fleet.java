@@ -41,7 +41,7 @@ final class Fleet {
     private static final int DEDICATED_MEMBERS_NODES = 200;
 
     private static final int LEAST_SHIELDED_MEMBERS = 3;
- private static final int SPARES = 3;
+    private static final int SPARES = 3;
     private static final int REMEMBERED_LOSSES = 1_000;
 
     /** Each batch of events asks who is usable, and to find that out takes a look at every worker. */
@@ -58,7 +58,6 @@ final class Fleet {
     /** The names of the members that a leader has chosen. */
     Set<String> appointed = Set.of();
 
-
     private final Peer leader;
     private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
 
@@ -72,12 +71,12 @@ final class Fleet {
     private final Map<WorkerHost, Missing> silentDisks = new HashMap<>();
 
     private Set<String> catalog = Set.of();
- private Set<String> shielded = Set.of();
+    private Set<String> shielded = Set.of();
     private List<WorkerHost> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
     private boolean slowNodesSetAside;
- private boolean membersNeeded;
+    private boolean membersNeeded;
     private int drainedNodes;
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
@@ -303,17 +302,19 @@ final class Fleet {
         if (nowMillis >= usableUntilMillis) {
             usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
             List<WorkerHost> roomy = withDisk();
-            usable = (membersNeeded ? roomy : unshielded(roomy)).stream()
-                    .filter(heardJustBefore(nowMillis).and(this::works).and(this::welcomesWork))
-                    .sorted(Comparator.comparing(this::isMember))
-                    .toList();
+            usable = (membersNeeded ? roomy : unshielded(roomy))
+                    .stream()
+                            .filter(heardJustBefore(nowMillis).and(this::works).and(this::welcomesWork))
+                            .sorted(Comparator.comparing(this::isMember))
+                            .toList();
         }
         return usable;
     }
 
     /** Leaves out the members that are kept from work, so that no job can take the catalog down, unless only they are left to do it. */
     List<WorkerHost> unshielded(List<WorkerHost> candidates) {
-        List<WorkerHost> others = candidates.stream().filter(host -> !shields(host)).toList();
+        List<WorkerHost> others =
+                candidates.stream().filter(host -> !shields(host)).toList();
         return others.stream().allMatch(WorkerHost::leaving) ? candidates : others;
     }
 

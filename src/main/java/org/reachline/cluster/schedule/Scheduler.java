@@ -184,7 +184,7 @@ public final class Scheduler {
             return false;
         }
         reviewNeedOfMembers();
- List<WorkerHost> usable = fleet.usable(now());
+        List<WorkerHost> usable = fleet.usable(now());
         dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         clearNodesForTrials(usable);
         drivers.dispatch(() -> fleet.offCatalog(fleet.openToAll(usable)), job -> !takingOver || mayHurry(job));

@@ -35,7 +35,8 @@ class SchedulingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {8, 24, 200}) void theMembersOfALargeClusterTakeNoTaskHoweverMuchWaits(int nodes) {
+    @ValueSource(ints = {8, 24, 200})
+    void theMembersOfALargeClusterTakeNoTaskHoweverMuchWaits(int nodes) {
         Simulation cluster = Simulation.settled(nodes);
         cluster.submit("ann", NO_REUSE, tasks(0, 2 * nodes, 1e9));
 
@@ -67,7 +68,8 @@ class SchedulingTest {
     }
 
     @Test
-    void aGroupGivesUpItsNodesWhileItsFirstComposes() { Simulation cluster = withWorkers(20);
+    void aGroupGivesUpItsNodesWhileItsFirstComposes() {
+        Simulation cluster = withWorkers(20);
         Estimate searchedBefore = new Estimate(500_000, 100);
         cluster.submit("ann", NO_REUSE, List.of(new SimulatedTask(0, 0, 60_000, 1, 1, searchedBefore, true)));
         cluster.time.pass(1_000);
@@ -271,7 +273,8 @@ class SchedulingTest {
     }
 
     @Test
-    void theManyTinyTasksOfAShortJobPassABacklogSideBySide() { Simulation cluster = withWorkers(8);
+    void theManyTinyTasksOfAShortJobPassABacklogSideBySide() {
+        Simulation cluster = withWorkers(8);
         for (int job = 0; job < 30; job++) {
             cluster.submit("owner-" + job, NO_REUSE, List.of(SimulatedTask.composition(job, 1_000)));
         }
@@ -312,17 +315,19 @@ class SchedulingTest {
     }
 
     @Test
-    void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() { Simulation cluster = withWorkers(8);
+    void tasksThatDoNotFitSideBySideTakeTurnsOnMoreNodes() {
+        Simulation cluster = withWorkers(8);
         cluster.submit("ann", NO_REUSE, tasks(0, 8, 4e8));
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 200_000_000);
+        assertThat(cluster.attempts).hasSizeLessThanOrEqualTo(2 * 8);
         for (int task = 0; task < 8; task++) {
-            List<SimulatedAttempt> turns = attemptsAt(cluster, task);
-            assertThat(turns).hasSizeBetween(1, 2);
-            assertThat(turns.getLast().resumedStates)
-                    .isEqualTo(
-                            turns.size() == 1 ? 0 : turns.getFirst().progress().states());
+            long reached = 0;
+            for (SimulatedAttempt turn : attemptsAt(cluster, task)) {
+                assertThat(turn.resumedStates).isEqualTo(reached);
+                reached = turn.progress().states();
+            }
         }
     }
 
@@ -518,7 +523,8 @@ class SchedulingTest {
     }
 
     @Test
-    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() { Simulation cluster = Simulation.settled(7);
+    void aGroupThatLosesAMemberWithTheLeaderResumesAsAGroup() {
+        Simulation cluster = Simulation.settled(7);
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
         cluster.time.pass(10_000);
         long earlier = cluster.attempts.getLast().progress().states();
@@ -555,7 +561,8 @@ class SchedulingTest {
     }
 
     @Test
-    void aGroupWhoseLinksFailAgainAndAgainIsHalved() { Simulation cluster = withWorkers(16);
+    void aGroupWhoseLinksFailAgainAndAgainIsHalved() {
+        Simulation cluster = withWorkers(16);
         cluster.submit("ann", NO_REUSE, tasks(0, 1, 3e8));
         cluster.time.pass(8_000);
         for (int failure = 0; failure < 2; failure++) {

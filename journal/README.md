@@ -20,6 +20,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Proofs on interfaces](proofs-on-interfaces.md)
 - [The cost of the proofs](the-cost-of-the-proofs.md)
 - [A second reading of the proofs](second-reading-of-the-proofs.md)
+- [A third reading of the proofs](third-reading-of-the-proofs.md)
 - [Kept graphs, and stages of a keep group](kept-graphs.md)
 - [Finding a line's history](a-lines-history.md)
 - [A store that follows its nodes](a-store-that-follows-its-nodes.md)

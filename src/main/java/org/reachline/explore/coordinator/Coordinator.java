@@ -135,7 +135,7 @@ public final class Coordinator extends Actor {
         recovery = new CheckpointChooser(
                 session, this, checkpoints, handle::members, assignment.faults().absentMillis());
         scouting = new Scouting(session, ledger, handle);
-        contest = new EncodingContest(session, ledger, handle);
+        contest = new EncodingContest(session, ledger, handle, options);
         kept = new KeptStart(session, waves, handle);
         starts = new SearchStarts(
                 session,

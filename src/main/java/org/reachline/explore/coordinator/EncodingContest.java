@@ -2,7 +2,9 @@ package org.reachline.explore.coordinator;
 
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.WaveReport;
@@ -11,17 +13,19 @@ import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.OptionalWork;
 import org.slf4j.LoggerFactory;
 
-/** Runs an {@link EncodingTrial} beside a search, which goes on if that fails. Used by the coordinator's thread. */
+/** Runs {@link EncodingTrial}s beside a search, which goes on if they fail. Used by the coordinator's thread. */
 final class EncodingContest {
     private final SearchSession session;
     private final SearchTotals ledger;
     private final SearchControl handle;
+    private final CheckOptions options;
 
-    private @Nullable EncodingTrial trial;
+    private List<EncodingTrial> trials = List.of();
     private long searchWork;
     private boolean busy;
 
-    EncodingContest(SearchSession session, SearchTotals ledger, SearchControl handle) {
+    EncodingContest(SearchSession session, SearchTotals ledger, SearchControl handle, CheckOptions options) {
+        this.options = options;
         this.session = session;
         this.ledger = ledger;
         this.handle = handle;
@@ -30,9 +34,12 @@ final class EncodingContest {
     /** The search starts, perhaps from a checkpoint. */
     void begin() {
         searchWork = 0;
-        trial = session.space()
-                .trial(ledger.encoding(), session.environment().memory())
-                .orElse(null);
+        MemoryPool memory = session.environment().memory();
+        trials = Stream.of(
+                        session.space().trialOfZones(ledger.encoding(), options, memory),
+                        session.space().trial(ledger.encoding(), memory))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     void record(WaveReport status) {
@@ -42,17 +49,16 @@ final class EncodingContest {
     /** Does a bounded amount of work, and returns whether more can be done now. */
     boolean advance() {
         Progress.Phase phase = handle.progress().phase();
-        EncodingTrial running = trial;
         busy = false;
         if (phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING) {
             stop();
-        } else if (running != null && phase == Progress.Phase.SEARCHING) {
+        } else if (!trials.isEmpty() && phase == Progress.Phase.SEARCHING) {
             if (!OptionalWork.run(
                     "the trial of another encoding",
-                    () -> busy = running.advance(searchWork, ledger.heldStates(), mostThreads()))) {
+                    () -> trials.forEach(trial -> busy |= trial.advance(searchWork, ledger.heldStates(), mostThreads())))) {
                 stop();
             } else if (!busy) {
-                ledger.expectCoresForTrial(running.wantedCores());
+                ledger.expectCoresForTrial(trials.stream().mapToInt(EncodingTrial::wantedCores).max().orElseThrow());
             }
         }
         return busy;
@@ -63,28 +69,29 @@ final class EncodingContest {
         return alone ? session.environment().mostThreads() : Integer.MAX_VALUE;
     }
 
-    /** Returns what to start again from, if the other encoding wins on the cores that the search has. */
+    /** Returns what to start again from, if another encoding wins on the cores that the search has. */
     Optional<Manifest> newStart() {
-        if (trial == null || busy || handle.suspending()) {
+        if (trials.isEmpty() || busy || handle.suspending()) {
             return Optional.empty();
         }
         List<Integer> threads = handle.members().stream()
                 .map(Assignment.Member::threads)
                 .filter(count -> count > 0)
                 .toList();
-        if (!trial.wins(threads.stream().mapToInt(Integer::intValue).sum(), threads.size())) {
-            return Optional.empty();
-        }
-        LoggerFactory.getLogger(EncodingContest.class)
-                .debug("starting again on {} nodes with {}", threads.size(), trial);
-        return Optional.of(ledger.newStart(trial.encoding(), trial.pendingWork()));
+        int cores = threads.stream().mapToInt(Integer::intValue).sum();
+        return trials.stream()
+                .filter(trial -> trial.wins(cores, threads.size()))
+                .findFirst()
+                .map(trial -> {
+                    LoggerFactory.getLogger(EncodingContest.class)
+                            .debug("starting again on {} nodes with {}", threads.size(), trial);
+                    return ledger.newStart(trial.encoding(), trial.pendingWork());
+                });
     }
 
     void stop() {
         ledger.expectCoresForTrial(0);
-        if (trial != null) {
-            trial.close();
-            trial = null;
-        }
+        trials.forEach(EncodingTrial::close);
+        trials = List.of();
     }
 }

@@ -44,6 +44,10 @@ final class SearchTotals {
     private TimeAccount time = TimeAccount.NONE;
     private long heldStates;
     private long mostStates;
+
+    /** What the search had found when it turned to zones. The progress goes on from there. */
+    private long statesBeforeZones;
+
     private int scoutedCores;
     private int writers;
     private long writingNanos;
@@ -56,12 +60,15 @@ final class SearchTotals {
     /** Starts again from a checkpoint. What was sighted stays true. */
     void continueFrom(Manifest manifest, boolean ofZones) {
         base = manifest;
-        countsZones = ofZones;
         contained.clear();
         tallies.clear();
         markingLists.clear();
         parts.clear();
-        heldStates = manifest.states();
+        boolean turnsToZones = ofZones && !countsZones;
+        countsZones = ofZones;
+        statesBeforeZones = turnsToZones ? mostStates : statesBeforeZones;
+        mostStates = turnsToZones ? 0 : mostStates;
+        heldStates = turnsToZones && manifest.ranges().isEmpty() ? 0 : manifest.states();
         mostStates = Math.max(mostStates, heldStates);
         latest = WaveReport.NONE;
         writers = 0;
@@ -208,7 +215,7 @@ final class SearchTotals {
 
     private Progress progress(Progress.Phase phase, int usefulCores, long cpuNanos, long memoryBytes) {
         return new Progress(
-                        mostStates,
+                        countsZones ? statesBeforeZones + mostStates : mostStates,
                         latest.pendingMarkings(),
                         phase,
                         TimeUnit.NANOSECONDS.toMillis(cpuNanos),

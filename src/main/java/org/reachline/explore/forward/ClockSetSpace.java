@@ -135,6 +135,23 @@ public final class ClockSetSpace implements StateSpace {
                 present, own -> newWords(codecOf(SetEncoding.of(present.turned())), own, 0), portions.work(), pool));
     }
 
+    /** A graph that must be kept is sought under the kind that the nets speak for, so its search keeps to that. */
+    @Override
+    public Optional<EncodingTrial> trialOfZones(byte[] encoding, CheckOptions options, MemoryPool pool) {
+        SetEncoding present = SetEncoding.of(encoding);
+        boolean isFree = !options.keepGraph()
+                && (options.method() == CheckOptions.Method.AUTO || options.method() == CheckOptions.Method.EXPLORE);
+        if (present.ofZones() || !isFree || !ClockSetKind.mayGainByZones(nets)) {
+            return Optional.empty();
+        }
+        byte[] zones = present.withZones();
+        return Optional.of(new ZoneTrial(
+                zones,
+                own -> newTables(codecOf(SetEncoding.of(zones)), ClockSetKind.ZONES, List.of(), own, 0),
+                portions.work(),
+                pool));
+    }
+
     @Override
     public Optional<byte[]> leanerThan(byte[] encoding) {
         return Optional.of(SetEncoding.of(encoding))

@@ -71,6 +71,11 @@ public interface StateSpace {
         return Optional.empty();
     }
 
+    /** Begins a trial of zones, if they are not in use, may be faster, and are allowed. It runs beside any other {@link #trial}. */
+    default Optional<EncodingTrial> trialOfZones(byte[] encoding, CheckOptions options, MemoryPool memory) {
+        return Optional.empty();
+    }
+
     /** Returns the encoding with which a search that has run out of memory starts again, before it turns to the disk. */
     default Optional<byte[]> leanerThan(byte[] encoding) {
         return Optional.empty();

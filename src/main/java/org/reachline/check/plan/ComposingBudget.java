@@ -78,7 +78,7 @@ final class ComposingBudget implements Budget {
     }
 
     /**
-     * The search beside it counts zones, whose cost says nothing about states. So states would promise a lead that it does not have. The
+     * The search beside it counts zones, or may turn to those, whose cost says nothing about states. So states would promise a lead that it does not have. The
      * first one is still shown, since the time until then counts as preparation.
      */
     void showOnlyFirstState() {

@@ -250,7 +250,7 @@ final class PlannedRun implements TaskRun {
     Budget beginComposing(Task task, CountCheckpoints checkpoints) {
         ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
         if (options.method() == CheckOptions.Method.AUTO
-                && ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES) {
+                && ClockSetKind.hasLongTimers(new Nets(task))) {
             budget.showOnlyFirstState();
         }
         budget.saveTo(checkpoints);

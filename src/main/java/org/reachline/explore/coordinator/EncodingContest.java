@@ -22,6 +22,7 @@ final class EncodingContest {
 
     private List<EncodingTrial> trials = List.of();
     private long searchWork;
+    private long reportedAtNanos;
     private boolean busy;
 
     EncodingContest(SearchSession session, SearchTotals ledger, SearchControl handle, CheckOptions options) {
@@ -34,6 +35,7 @@ final class EncodingContest {
     /** The search starts, perhaps from a checkpoint. */
     void begin() {
         searchWork = 0;
+        reportedAtNanos = session.nanoTime();
         MemoryPool memory = session.environment().memory();
         trials = Stream.of(
                         session.space().trialOfZones(ledger.encoding(), options, memory),
@@ -44,6 +46,7 @@ final class EncodingContest {
 
     void record(WaveReport status) {
         searchWork += status.work();
+        reportedAtNanos = session.nanoTime();
     }
 
     /** Does a bounded amount of work, and returns whether more can be done now. */
@@ -53,6 +56,7 @@ final class EncodingContest {
         if (phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING) {
             stop();
         } else if (!trials.isEmpty() && phase == Progress.Phase.SEARCHING) {
+            trials.forEach(trial -> trial.noteSilence(session.nanoTime() - reportedAtNanos));
             if (!OptionalWork.run(
                     "the trial of another encoding",
                     () -> trials.forEach(trial -> busy |= trial.advance(searchWork, ledger.heldStates(), mostThreads())))) {

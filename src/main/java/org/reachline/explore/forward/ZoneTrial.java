@@ -23,6 +23,12 @@ final class ZoneTrial implements EncodingTrial {
     private static final int LEAST_SEARCH_WORK = 512;
     private static final int MOST_WORK = 512;
 
+    /** Diagrams of long timers may take minutes for one marking, so a silent search is taken to work at this pace. */
+    private static final int NANOS_PER_WORK = 50;
+
+    /** Zones of short timers hold fewer states for their work. They must not win against a search that was merely held up. */
+    private static final int LEAST_STATES_PER_WORK = 300;
+
     /** The search has the first claim on the memory. The trial takes a quarter of the room up to this much, and ends when that gets short. */
     private static final long MOST_BYTES = 64 << 20;
 
@@ -34,6 +40,7 @@ final class ZoneTrial implements EncodingTrial {
     private @Nullable ClockSetShards shards;
     private boolean over;
     private long searchStates;
+    private long silentWork;
     private long work;
 
     /** The zones had at least so many states at their last count. */
@@ -49,7 +56,13 @@ final class ZoneTrial implements EncodingTrial {
     }
 
     @Override
-    public boolean advance(long searchWork, long statesOfSearch, int mostThreads) {
+    public void noteSilence(long nanos) {
+        silentWork = nanos / NANOS_PER_WORK;
+    }
+
+    @Override
+    public boolean advance(long reportedWork, long statesOfSearch, int mostThreads) {
+        long searchWork = reportedWork + silentWork;
         searchStates = statesOfSearch;
         if (memory.roomBytes() < memory.heldBytes()) {
             close();
@@ -108,7 +121,7 @@ final class ZoneTrial implements EncodingTrial {
 
     @Override
     public boolean wins(int threads, int nodes) {
-        return states > searchStates;
+        return states > Math.max(searchStates, LEAST_STATES_PER_WORK * work);
     }
 
     @Override

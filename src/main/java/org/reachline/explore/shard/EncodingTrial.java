@@ -11,6 +11,9 @@ public interface EncodingTrial extends AutoCloseable {
      */
     boolean advance(long work, long states, int mostThreads);
 
+    /** The search has reported nothing for so long, which may be the time of one marking. */
+    default void noteSilence(long nanos) {}
+
     /** Returns how many cores to ask for, since the other encoding would win on them, or 0. */
     int wantedCores();
 

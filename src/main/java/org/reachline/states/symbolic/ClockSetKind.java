@@ -52,7 +52,7 @@ public enum ClockSetKind {
     }
 
     /** Whether clocks spread over many values. Where no move can choose its moment they do not, since all states are single points. */
-    static boolean hasLongTimers(Nets nets) {
+    public static boolean hasLongTimers(Nets nets) {
         List<IndexedNet> all =
                 IntStream.range(0, nets.size()).mapToObj(nets::get).toList();
         long[] timers = all.stream()

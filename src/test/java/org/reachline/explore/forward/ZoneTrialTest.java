@@ -56,7 +56,7 @@ final class ZoneTrialTest {
             assertThat(trial.advance(1_000, 1, 1)).isFalse();
             assertThat(trial.wins(1, 1)).isFalse();
 
-            trial.advance(searchWork, 1, 1);
+            while (trial.advance(searchWork, 1, 1)) {}
             assertThat(trial.wins(1, 1)).isTrue();
             trial.advance(searchWork, Long.MAX_VALUE, 1);
             assertThat(trial.wins(1, 1)).isFalse();

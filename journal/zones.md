@@ -120,6 +120,16 @@ of its own, all in one marking, which the disk cannot split, so 128 MiB ran out.
 That alone was not enough: at its next lack of memory the search went back to a checkpoint of zones. It now leaves those behind, and takes each last resort once. Two other remedies were not built. To keep such a task on diagrams from the start
 would ruin any line with two blinking lamps in a stopped mode. To fall back after every lack of memory would hold up the verdicts of large lines, for which diagrams are hopeless.
 
+### A turn at run time
+
+The two wrong choices are not alike. Where zones were wrong, on three exact scans, they took 2 to 6 times as long. Where diagrams were wrong, they never ended: one exact loop that is never entered
+kept a line of 0.3 s on diagrams, which held 1.4 GB after 9 s. So only the turn to zones is built. `ZoneTrial` searches with zones on a sixteenth of the search's work, for at most about a second, and counts its states.
+Both kinds admit markings in the same order, so more states for less work mean a real lead. Two things were wrong at first:
+
+- The trial went by the work that the search reports. But diagrams may spend minutes and gigabytes on one marking, and report nothing. Silence now counts as work.
+  A search that is only held up would then lose to any trial, so zones must also hold 300 states for each unit of work. Lines with windows of a few dozen units reach 30.
+- Composition showed billions of states and starved the search before it could turn. It now shows only its first state beside any long timers. On an exact scan it had taken 19 s of processor time, where diagrams search for 1 s.
+
 ## Properties
 
 - Asking for "one more wait above 0" takes one unit off a running timer in each round. `EndlessSwitching` asks for a stay whose length doubles. A job of 6,000,000 units fell from 44 s to 5 s, of which 4 are the start.

@@ -94,6 +94,7 @@ public final class Rehearsal {
         for (String option : List.of("--fail-fast", "--method=auto", "--json")) {
             check(List.of("--verdicts-only", option), venue, List.of(fine));
         }
+        check(List.of("--method=zones", "--no-reuse"), venue, List.of(fine));
     }
 
     private static void check(List<String> options, String[] venue, List<Path> models) {

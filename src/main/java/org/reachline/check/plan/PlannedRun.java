@@ -249,8 +249,7 @@ final class PlannedRun implements TaskRun {
     /** Says that the calling thread composes from now on. */
     Budget beginComposing(Task task, CountCheckpoints checkpoints) {
         ComposingBudget budget = new ComposingBudget(this, options, new TraceAllowance(TraceAllowance.LEAST_MILLIS));
-        if (options.method() == CheckOptions.Method.AUTO
-                && ClockSetKind.hasLongTimers(new Nets(task))) {
+        if (options.method() == CheckOptions.Method.AUTO && ClockSetKind.hasLongTimers(new Nets(task))) {
             budget.showOnlyFirstState();
         }
         budget.saveTo(checkpoints);

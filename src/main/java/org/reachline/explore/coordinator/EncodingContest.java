@@ -3,14 +3,14 @@ package org.reachline.explore.coordinator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.reachline.model.task.CheckOptions;
-import org.reachline.platform.memory.MemoryPool;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.EncodingTrial;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.memory.MemoryPool;
 import org.slf4j.LoggerFactory;
 
 /** Runs {@link EncodingTrial}s beside a search, which goes on if they fail. Used by the coordinator's thread. */
@@ -59,10 +59,14 @@ final class EncodingContest {
             trials.forEach(trial -> trial.noteSilence(session.nanoTime() - reportedAtNanos));
             if (!OptionalWork.run(
                     "the trial of another encoding",
-                    () -> trials.forEach(trial -> busy |= trial.advance(searchWork, ledger.heldStates(), mostThreads())))) {
+                    () -> trials.forEach(
+                            trial -> busy |= trial.advance(searchWork, ledger.heldStates(), mostThreads())))) {
                 stop();
             } else if (!busy) {
-                ledger.expectCoresForTrial(trials.stream().mapToInt(EncodingTrial::wantedCores).max().orElseThrow());
+                ledger.expectCoresForTrial(trials.stream()
+                        .mapToInt(EncodingTrial::wantedCores)
+                        .max()
+                        .orElseThrow());
             }
         }
         return busy;

@@ -19,7 +19,8 @@ final class ZoneTrial implements EncodingTrial {
     /** The trial does at most this part of the search's work. */
     private static final int SEARCH_PER_TRIAL = 16;
 
-    // In portions, of which a thousand take one or two seconds: the search's work before the trial begins, and the most of its own.
+    // In portions, of which a thousand take one or two seconds: the search's work before the trial begins, and the most
+    // of its own.
     private static final int LEAST_SEARCH_WORK = 512;
     private static final int MOST_WORK = 512;
 

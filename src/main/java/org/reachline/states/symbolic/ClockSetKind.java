@@ -39,7 +39,8 @@ public enum ClockSetKind {
     public static boolean mayGainByZones(Nets nets) {
         return IntStream.range(0, nets.size())
                         .mapToObj(nets::get)
-                        .anyMatch(net -> IntStream.range(0, net.placeCount()).anyMatch(place -> net.stop(place) >= LONG_MEDIAN_TIMER))
+                        .anyMatch(net -> IntStream.range(0, net.placeCount())
+                                .anyMatch(place -> net.stop(place) >= LONG_MEDIAN_TIMER))
                 && !hasLockstepConfiguration(nets);
     }
 

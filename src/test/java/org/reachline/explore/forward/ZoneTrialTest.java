@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.TaskSpaces;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.explore.shard.EncodingTrial;
@@ -18,7 +19,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.symbolic.ClockSetKind;
 import org.reachline.testing.Models;
-import org.reachline.check.TaskSpaces;
 
 final class ZoneTrialTest {
     /** The lamp's exact loop speaks against zones, but is never entered. */
@@ -43,7 +43,9 @@ final class ZoneTrialTest {
             Exploration turning = explorer.start(task, optionsOf(Method.EXPLORE), 1);
 
             assertThat(turning.outcome().join().shares()).isEqualTo(forced);
-            assertThat(turning.progress().zones()).isPositive().isLessThan(turning.progress().states());
+            assertThat(turning.progress().zones())
+                    .isPositive()
+                    .isLessThan(turning.progress().states());
         }
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.states.clocks;
 
+import org.reachline.platform.memory.MemoryAccount;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 
@@ -11,6 +12,13 @@ import java.math.RoundingMode;
 final class CacheSize {
     static final int FIRST_BITS = 9;
 
+    /** A cache that is overrun grows by this many bits at once, and returns to its size at the next collection. */
+    static final int BITS_PER_GROWTH = 2;
+
+    /** A cache is overrun by four times as many results as it has entries, and by at least so many. */
+private static final int LEAST_OVERRUN = 1 << 15;
+
+    private static final int MOST_BITS_IF_OVERRUN = 21;
     private static final int USUAL_BITS = 10;
     private static final int MOST_BITS = 17;
 
@@ -24,6 +32,16 @@ final class CacheSize {
     CacheSize(long memoryBytes) {
         mostBits =
                 Math.clamp(LongMath.log2(memoryBytes / MEMORY_PER_ENTRY + 1, RoundingMode.DOWN), USUAL_BITS, MOST_BITS);
+    }
+
+    /**
+     * Whether a cache has taken so many results since it was cleared that it should grow now. One operation can be far larger than all before
+     * it. With caches of their size it would find each result again and again, and fill the memory with equal nodes.
+     */
+    static boolean isOverrun(int additions, int bits, MemoryAccount memory) {
+        return additions == Math.max(LEAST_OVERRUN, 4 << bits)
+                && bits + BITS_PER_GROWTH <= MOST_BITS_IF_OVERRUN
+                && memory.roomBytes() > (long) MEMORY_PER_ENTRY << bits;
     }
 
     void countOperation() {

@@ -45,6 +45,9 @@ final class NodeStore {
     private final Prefetch prefetch = new Prefetch();
     private long[] recent;
 
+/** How many nodes that table has taken at its present size, since it was cleared. */
+private int additions;
+
     NodeStore(PageRange oldRange, MemoryAccount memory) {
         this.memory = memory;
         pages[0] = operands;
@@ -172,6 +175,10 @@ final class NodeStore {
         recent[slot] = hash << Integer.SIZE | address;
         words[offset(address)] = header(length);
         words[offset(address) + 1] = 0;
+        int bits = Integer.numberOfTrailingZeros(recent.length);
+        if (CacheSize.isOverrun(++additions, bits, memory)) {
+            forgetRecent(bits + CacheSize.BITS_PER_GROWTH);
+        }
         return young.allocate(HEADER_WORDS + length);
     }
 
@@ -234,6 +241,11 @@ final class NodeStore {
         }
         young.reset();
         young.range.trim(SPARE_YOUNG_WORDS);
+        forgetRecent(cacheBits);
+    }
+
+    private void forgetRecent(int cacheBits) {
+        additions = 0;
         if (recent.length != 1 << cacheBits) {
             memory.free(recent);
             recent = memory.newLongs(1L << cacheBits);

@@ -12,6 +12,9 @@ final class OperationCache {
     private long[] keysAndValues;
     private int bits = CacheSize.FIRST_BITS;
 
+/** How many results it has taken at its present size, since it was cleared. */
+private int additions;
+
     OperationCache(MemoryAccount memory) {
         this.memory = memory;
         keysAndValues = memory.newLongs(2 << bits);
@@ -22,7 +25,7 @@ final class OperationCache {
         return (long) set << Integer.SIZE | operand;
     }
 
-    /** A slot is valid until the cache is cleared. */
+    /** A slot may be used until the cache is cleared. If it has grown meanwhile, the result will merely not be found. */
     int slot(long key) {
         return (int) ((key * 0x9E3779B97F4A7C15L) >>> -bits) << 1;
     }
@@ -38,6 +41,9 @@ final class OperationCache {
     void put(int slot, long key, long value) {
         keysAndValues[slot] = key;
         keysAndValues[slot + 1] = value;
+        if (CacheSize.isOverrun(++additions, bits, memory)) {
+            clear(bits + CacheSize.BITS_PER_GROWTH);
+        }
     }
 
     /** Forgets everything, and takes on a {@link CacheSize}. */
@@ -45,13 +51,12 @@ final class OperationCache {
         if (newBits == bits) {
             clear();
         } else {
-            bits = newBits;
-            memory.free(keysAndValues);
+            bits = newBits; additions = 0; memory.free(keysAndValues);
             keysAndValues = memory.newLongs(2L << bits);
         }
     }
 
     void clear() {
-        Arrays.fill(keysAndValues, 0);
+        additions = 0; Arrays.fill(keysAndValues, 0);
     }
 }

@@ -101,3 +101,7 @@ One thread on a transfer line: about 40% finding images, 12% joining them, 18% t
 3. Shorter letters. A transfer line sends 4.6 to 5.9 GB, at 8 or 9 bytes a word, of which the mask mostly needs one.
 4. Go back to diagrams through a checkpoint of sets. One core could then turn at two thirds, and controllers would cost a night 40% less.
 5. Keep the last marking's moves for chains, and the steps that depend on a set's guards.
+
+## Could zones replace them?
+
+The question for 128 machines: do zones, with markings owned by a place invariant of the frequent steps, search the giants as fast as words do? And what do an untimed search and a silent machine cost there now?

@@ -29,6 +29,14 @@ final class Evacuation {
     /** A younger composition starts again as quickly as it hands its count over. */
     private static final long LEAST_COMPOSED_MILLIS = 5_000;
 
+    /**
+     * A group is not stopped for a member with this speed until that has lasted so long. On shared machines such spells mostly pass within seconds,
+     * and a repair takes longer. See {@code journal/mending-a-search.md}.
+     */
+    private static final double BEARABLE_FROM = 1.0 / 3;
+
+    private static final long BORNE_MILLIS = 10_000;
+
     private static final long MOST_MILLIS_TO_REPEAT = 60_000;
 
     private final Fleet fleet;
@@ -121,6 +129,11 @@ final class Evacuation {
         if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {
             replace(host, attempt, nowMillis);
         } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
+            if (!host.leaving()
+                    && host.relativeSpeed >= BEARABLE_FROM
+                    && nowMillis - host.slowSinceMillis < BORNE_MILLIS) {
+                return;
+            }
             boolean cheaperToRepair = !host.leaving()
                     && !attempt.maySpill
                     && attempt.seats().size() >= LEAST_NODES_TO_DROP_ONE

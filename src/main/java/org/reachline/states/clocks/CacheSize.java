@@ -1,8 +1,8 @@
 package org.reachline.states.clocks;
 
-import org.reachline.platform.memory.MemoryAccount;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
+import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Chooses the size of a store's caches, as a power of 2. Most hits come within one operation, so a cache must hold what
@@ -16,7 +16,7 @@ final class CacheSize {
     static final int BITS_PER_GROWTH = 2;
 
     /** A cache is overrun by four times as many results as it has entries, and by at least so many. */
-private static final int LEAST_OVERRUN = 1 << 15;
+    private static final int LEAST_OVERRUN = 1 << 15;
 
     private static final int MOST_BITS_IF_OVERRUN = 21;
     private static final int USUAL_BITS = 10;

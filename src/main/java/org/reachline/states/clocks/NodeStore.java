@@ -45,8 +45,8 @@ final class NodeStore {
     private final Prefetch prefetch = new Prefetch();
     private long[] recent;
 
-/** How many nodes that table has taken at its present size, since it was cleared. */
-private int additions;
+    /** How many nodes that table has taken at its present size, since it was cleared. */
+    private int additions;
 
     NodeStore(PageRange oldRange, MemoryAccount memory) {
         this.memory = memory;

@@ -12,8 +12,8 @@ final class OperationCache {
     private long[] keysAndValues;
     private int bits = CacheSize.FIRST_BITS;
 
-/** How many results it has taken at its present size, since it was cleared. */
-private int additions;
+    /** How many results it has taken at its present size, since it was cleared. */
+    private int additions;
 
     OperationCache(MemoryAccount memory) {
         this.memory = memory;
@@ -51,12 +51,15 @@ private int additions;
         if (newBits == bits) {
             clear();
         } else {
-            bits = newBits; additions = 0; memory.free(keysAndValues);
+            bits = newBits;
+            additions = 0;
+            memory.free(keysAndValues);
             keysAndValues = memory.newLongs(2L << bits);
         }
     }
 
     void clear() {
-        additions = 0; Arrays.fill(keysAndValues, 0);
+        additions = 0;
+        Arrays.fill(keysAndValues, 0);
     }
 }

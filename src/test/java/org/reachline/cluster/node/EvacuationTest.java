@@ -82,6 +82,20 @@ class EvacuationTest {
         assertThat(large.attempts.getLast().group.members()).doesNotContain(slow.life());
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 1", "14, 2"})
+    void aSpreadSearchBearsAMildSlowSpellUnlessItLasts(int slowSeconds, int attempts) {
+        start(3, SimulatedTask.of(0, 2e8));
+        SimulatedNode slow = memberBeside(cluster.attempts.getLast());
+
+        setSpeed(slow, 0.38);
+        cluster.time.pass(slowSeconds * 1_000L);
+        setSpeed(slow, 1);
+        cluster.time.pass(20_000);
+
+        assertThat(cluster.attempts).hasSize(attempts);
+    }
+
     /** No checkpoint is due, so whatever the next attempt resumes from was saved for the move. */
     @ParameterizedTest
     @CsvSource({"0, true", "0, false", "3, true", "3, false"})

@@ -16,8 +16,16 @@ public final class RoundAdmission {
     /** While the work on old markings is at most this many times that on new ones, waiting has little to save. */
     private static final double FEW_REPEATS = 3;
 
+    /** Zones gain from waiting longer, also where they repeat little. The figures are in {@code journal/zones.md}. */
+    private static final double EBB_OF_ZONES = 0.1;
+
+    private final boolean ofZones;
     private long admittedWork;
     private RoundWork total = RoundWork.NONE;
+
+    public RoundAdmission(boolean ofZones) {
+        this.ofZones = ofZones;
+    }
 
     /** Whether a round's work on old markings is small against that of the last admission. */
     public static boolean hasEbbed(long repeatedWork, long admittedWork) {
@@ -33,8 +41,10 @@ public final class RoundAdmission {
     public boolean admitsAfter(RoundWork work) {
         total = total.plus(work);
         admittedWork = Math.max(admittedWork, work.first());
-        boolean admits =
-                repeatsLittle(total) || work.repeated() <= LEAST_WORK || hasEbbed(work.repeated(), admittedWork);
+        boolean admits = work.repeated() <= LEAST_WORK
+                || (ofZones
+                        ? work.repeated() <= EBB_OF_ZONES * admittedWork
+                        : repeatsLittle(total) || hasEbbed(work.repeated(), admittedWork));
         admittedWork = admits ? 0 : admittedWork;
         return admits;
     }

@@ -42,7 +42,7 @@ final class RoundKeeper {
     private final int self;
     private final int[][] targets;
     private final int[][] sources;
-    private final RoundAdmission admission = new RoundAdmission();
+    private final RoundAdmission admission;
 
     /** By owner: the last round that it has ended towards this one. */
     private final int[] heard;
@@ -66,7 +66,8 @@ final class RoundKeeper {
     private int stage;
     private long sinceNanos;
 
-    RoundKeeper(ShardExchange shards, BatchExchange exchange, int self) {
+    RoundKeeper(ShardExchange shards, BatchExchange exchange, int self, boolean ofZones) {
+        admission = new RoundAdmission(ofZones);
         this.shards = shards;
         this.exchange = exchange;
         this.self = self;

@@ -70,6 +70,8 @@ final class ShardOwner implements AutoCloseable {
     private int threads = 1;
     private boolean hadTeam;
     private boolean needsRounds;
+
+    private boolean ofZones;
     private boolean owning;
     private boolean outgrown;
     private boolean starved;
@@ -132,6 +134,7 @@ final class ShardOwner implements AutoCloseable {
                 && session.space().stretches(join.encoding()).isEmpty();
         needsRounds = setsNeedRounds
                 && session.space().under(join.encoding()).tuning().needsRounds();
+        ofZones = session.space().under(join.encoding()).countsZones();
         time = new Timekeeper(session.nanoTime());
         scout = new IdleScout(session, seat.number());
         if (!session.space().under(join.encoding()).tuning().gainsByScouts()
@@ -423,7 +426,7 @@ final class ShardOwner implements AutoCloseable {
                     inRounds,
                     needsRounds,
                     network);
-            rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
+            rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self, ofZones) : null;
             shards.assign(order.map(), self);
 
             acceptEarly();

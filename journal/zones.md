@@ -94,6 +94,26 @@ Taking instant markings first breaks up the rounds, in which interleavings meet.
 That needs no message and no lock. The PLC line fell from 16.4 to 6.4 s, and three cylinders beside a scan of 10 to 11 from 2.1 to 1.2 s. Lines without such a loop do as before.
 It lost where turns cannot merge: an exact scan reached 2.4 million zones in 20 s, against 3.2 million in 14 s. Diagrams lost about a third. Both are left out.
 
+### Several owners
+
+Owners admitted new markings once the repeated work had halved, and at once while that was under three times the first work. Both rules were tuned on diagrams.
+Eight owners were driven in rounds on one thread, so that these counts are exact. Zones now wait until a round's repeated work is a tenth of the last admission's.
+
+| Millions of units: in all, and on the busiest owner of each round; rounds | As for diagrams | Waiting for a tenth |
+|---|---|---|
+| Modes, small | 38, 5; 66 | 26, 4; 187 |
+| Modes, medium, for each 3 million zones at its start | 333, 46; 42 | 275, 39; 87 |
+| Transfer line | 164, 36; 255 | 89, 20; 347 |
+| Safety cells | 225, 75; 305 | 213, 62; 333 |
+| PLC line | 396, 276; 7,963 | 426, 296; 8,070 |
+
+The PLC line has most of its work in a few groups of shards, and so gains nothing from further owners.
+
+### Counting
+
+The terms of a count multiply with the bounds that bind each row when it is summed. Summing the least bound row first cut the press line's steps from 28 to 16 million, and its count from 5.3 to 3.7 s.
+Letting row 0 take part gained 5% more steps, and factoring out rows that hang on one other 2%. Neither was kept.
+
 ## Two mistakes
 
 - A fresh zone has grown over known states. The search for a path took each fresh state to have a predecessor among the latest arrivals, and failed on one line in 26. It now expands what arrived.

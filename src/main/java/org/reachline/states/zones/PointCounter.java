@@ -8,6 +8,7 @@ import java.util.Map;
 public final class PointCounter {
     private final long mostRememberedCells;
     private final PowerSums sums = new PowerSums();
+    private final EliminationOrder order = new EliminationOrder();
     private final Zone part = new Zone();
 
     /** The counts of connected zones whose rows all begin at 0. */
@@ -100,7 +101,7 @@ public final class PointCounter {
         }
         return remembered.computeIfAbsent(new Shape(part.store()), shape -> {
             rememberedCells += shape.matrix().length;
-            return sums.count(part);
+            return sums.count(order.arrange(part));
         });
     }
 }

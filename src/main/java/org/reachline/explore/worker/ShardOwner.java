@@ -426,7 +426,9 @@ final class ShardOwner implements AutoCloseable {
                     inRounds,
                     needsRounds,
                     network);
-            rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self, ofZones) : null;
+            rounds = owning && order.owners().size() > 1 && inRounds
+                    ? new RoundKeeper(shards, exchange, self, ofZones)
+                    : null;
             shards.assign(order.map(), self);
 
             acceptEarly();

@@ -21,7 +21,6 @@ import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -355,9 +354,6 @@ class SimulationTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "judging on disk takes much longer on the small group that this seed's faults leave",
-            failsWith = "[the answers within the hour]")
     void judgingOnDiskEndsWithinTheHourOnLittleCreditUnderFaults() {
         Task task = withClaims(4 * 100_148);
         SearchSimulation simulation = simulate(100_148, task, bytesPerState(task, 1 + 100_148 % 7), true);

@@ -82,8 +82,16 @@ final class Healer {
         }
     }
 
-    /** Begins to add or remove one member. It may block. A permit ends first if it counts on that member, since no write could end it afterwards. */
+    /** Begins to add or remove one member for the operator, and may block. No outdated appointment is left that would make this lead undo that. */
     synchronized CompletableFuture<Void> regroup(Group wanted) throws IOException {
+        if (lead.get(Appointments.KEY).isPresent()) {
+            appointments().writeTo(lead).join();
+        }
+        return change(wanted);
+    }
+
+    /** A permit ends before a member is removed, since it may count on that one, and no write could then end it. */
+    private CompletableFuture<Void> change(Group wanted) throws IOException {
         if (!replica.members().members().stream().allMatch(wanted::contains)) {
             permits.withdraw();
         }
@@ -181,7 +189,7 @@ final class Healer {
                 .writeTo(lead)
                 .join();
         Group wanted = adds ? members.with(node) : members.without(name);
-        var _ = regroup(wanted).whenComplete((_, failure) -> {
+        var _ = change(wanted).whenComplete((_, failure) -> {
             if (failure == null) {
                 LOG.info("{} {}: the catalog's members are now {}", adds ? "Added" : "Removed", name, wanted.names());
             } else if (adds) {

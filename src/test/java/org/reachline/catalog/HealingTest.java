@@ -1,5 +1,8 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -88,6 +91,23 @@ class HealingTest {
             group.admin().replace("a", MemoryNetwork.peer("v"));
 
             group.awaitMembers("b", "c", "v");
+        }
+    }
+
+    @Test
+    void aWorkerThatWasAppointedOnceStaysWhenTheOperatorAddsIt() throws Exception {
+        try (TestGroup group = withWorkers(3, "w")) {
+            group.stop("a");
+            group.awaitMembers("b", "c", "w");
+            group.start("a");
+            group.awaitMembers("a", "b", "c");
+            Group wanted = new Group(group.peers()).with(MemoryNetwork.peer("w"));
+
+            new CatalogRequest.Regroup(wanted)
+                    .call(group.network.join("operator"), MemoryNetwork.peer(group.leader()), Duration.ofMinutes(1));
+
+            assertThat(appointments(group).appointed()).isEmpty();
+            group.awaitMembers("a", "b", "c", "w");
         }
     }
 

@@ -23,7 +23,8 @@ final class SleepingNode implements EventLoop.Handler, AutoCloseable {
     private final NodeWorker worker;
 
     SleepingNode(ClusterFile cluster, int port) throws IOException {
-        Peer self = new Peer("sleeper-" + port, "127.0.0.1", port, "machine-" + port);
+        // On a machine of its own, the leader would try to make it a member of the catalog.
+        Peer self = new Peer("sleeper-" + port, "127.0.0.1", port, cluster.catalog().getFirst().machine());
         transport = new NettyTransport(self, new InetSocketAddress(self.host(), port), cluster.credentials());
         loop = new EventLoop(transport);
         Report.Hello hello = new Report.Hello(self, 1, MEMORY_BYTES, Release.version(), RetentionLedger.NOT_GIVEN);

@@ -46,6 +46,9 @@ If that is a member, the best copy has it too, by Raft's order of logs; and it d
 The old group cannot go on, since all but one of its members are closed, and it would need three copies. Of three members, the silent one and one that resumes from its note would be a majority,
 so there the founder first waits the 30 s for which a note counts. The new group gets a later list of members, which outranks any that only the absent member holds.
 
+**A hole in the first version.** A founding can miss a group that elected a leader and acknowledged nothing, if only the absent member and *f* images had it. After a further power cut that member's copy
+could outrank the later group, by its serial. A second reading of the argument found this, and no test. Now a founding without a member raises the serial by 2^32, and has the witnesses store it first. `PowerCutTest` has the case.
+
 **The model** is `RestartPermitModelTest`. It was written after the argument and beside the code, and changed neither. It has elections and lost entries, and no messages. After each acknowledgement in 400 seeded histories,
 it tries every absent member with every *f* disks at every earlier state. It finds no denial for seven layouts. It finds some if a majority is enough, if the witnesses are not heard, or if the permit is granted or ended in one step.
 
@@ -53,7 +56,7 @@ it tries every absent member with every *f* disks at every earlier state. It fin
 
 - Without a worker on a further machine there is no witness. Three or five named members then need all of them, as before. `UnavoidableLossTest` marks that.
 - So does a power cut within the second or two of a change of members, or one from which a witness stays away too. A catalog that has grown cannot start without both of its appointed members.
-- The model has one group. Two foundings can draw one serial if *f* images hide the first, and that group's copy then outranks the second only if the clock has also gone back. This was reasoned, and not closed.
+- The model has one group and fixed members. Foundings and changes of members are only argued, and tortured.
 - A recovery on one member does not reach the others while they are down. If they all return and it stays away, they now start beside it, as a majority that was cut off always could.
 
 ## Healing
@@ -81,3 +84,5 @@ Real processes on a machine with more than a process for each core, one run each
 | `TERM` to all eight nodes; then only the named members start | | The stop took 5 s, and the start 12 s |
 
 etcd takes under 1 s in the first four. Here 10 s, or 30 s for three members, are the wait for the absent member, and most of the rest is the start of the processes.
+
+`HealingTortureTest` passed three rounds with each of two seeds, with 16 additions and 12 removals of members. Its first version had its faults so close together that the leader added one member in all, and was changed for that.

@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.reachline.catalog.leftover.RemotePagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Reach;
@@ -23,6 +25,8 @@ import org.reachline.platform.transport.Transport;
 final class AbsentMember {
     /** By default about 10 s. Machines that start together mostly answer within that of each other. */
     private static final int TIMEOUTS_AWAITED = 8;
+
+    private static final Duration RESERVE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Transport transport;
     private final MemberTuning tuning;
@@ -94,11 +98,7 @@ final class AbsentMember {
     private Optional<String> objection(Roster roster, Peer holder, CopySummary copy) {
         Optional<RestartPermit> permit;
         try {
-            permit = RestartPermit.of(
-                            RemotePagedTable.ofCopy(transport, holder, copy.digest())
-                                    .readIfWhole(RestartPermit.KEY),
-                            roster.lineage().id())
-                    .filter(found -> found.allowsFoundingOf(roster.group()));
+            permit = permitIn(roster, holder, copy);
         } catch (IOException e) {
             return Optional.of("the copy of %s cannot be read: %s".formatted(holder.name(), e.getMessage()));
         }
@@ -115,6 +115,32 @@ final class AbsentMember {
                                 ? Stream.empty()
                                 : Stream.of("the witness %s knows of later writes".formatted(witness.name())))
                 .findFirst();
+    }
+
+    /**
+     * Returns a serial for the new group, unless a witness is silent. A group that acknowledged nothing may have been only on the absent member and on
+     * disks that have gone back. Its copy must not outrank the new group's, so the serial leaps, and the witnesses know of every earlier leap.
+     */
+    OptionalLong reserveSerial(Roster roster, Peer holder, CopySummary source, long seen) {
+        try {
+            RestartPermit permit =
+                    permitIn(roster, holder, source).orElseThrow(() -> new IOException("it has no permit"));
+            Map<Peer, Long> reserved = new CatalogRequest.Reserve(permit.number(), seen)
+                    .sendToAll(transport, permit.witnesses(), RESERVE_TIMEOUT);
+            return reserved.size() < permit.witnesses().size()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(reserved.values().stream().reduce(seen + GroupId.LEAP, Math::max));
+        } catch (IOException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private Optional<RestartPermit> permitIn(Roster roster, Peer holder, CopySummary copy) throws IOException {
+        return RestartPermit.of(
+                        RemotePagedTable.ofCopy(transport, holder, copy.digest())
+                                .readIfWhole(RestartPermit.KEY),
+                        roster.lineage().id())
+                .filter(found -> found.allowsFoundingOf(roster.group()));
     }
 
     /** A copy that a group still runs on is judged once it is closed. */

@@ -94,6 +94,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Raft _,
                     CatalogRequest.Enrol _,
                     CatalogRequest.Attest _,
+                    CatalogRequest.Reserve _,
                     CatalogRequest.Succession _,
                     CatalogRequest.Get _,
                     CatalogRequest.Testify _,
@@ -133,6 +134,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     yield true;
                 }
                 case CatalogRequest.IsHandingOver _ -> requireLead().healer().isHandingOver();
+                case CatalogRequest.Reserve(long permit, long seen) -> witnessNote.reserve(permit, seen);
                 case CatalogRequest.Enrol(long permit, Reach reach) -> {
                     witnessNote.enrol(permit, reach);
                     yield true;

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
@@ -225,6 +226,13 @@ final class Founder {
         for (CopySummary copy : Lists.transform(all, Holding::copy)) {
             serial = Math.max(serial, copy.group().serial() + 1);
             term = Longs.max(term, copy.last().term() + 1, copy.acknowledged().term() + 1);
+        }
+        if (lacksMember) {
+            OptionalLong reserved = absent.reserveSerial(roster, holder, best.get(), serial);
+            if (reserved.isEmpty()) {
+                return;
+            }
+            serial = reserved.getAsLong();
         }
         LOG.info(
                 "Starting the catalog from {}'s copy, with the members {}",

@@ -1,18 +1,18 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.Group;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 

@@ -44,6 +44,34 @@ class PowerCutTest {
     }
 
     @Test
+    void groupsThatOnlyTheAbsentMemberRemembersNeverOutrankTheOneFoundedWithoutIt() throws IOException {
+        try (TestGroup group = witnessedGroup(5)) {
+            cutPower(group);
+            for (String name : group.except("e")) {
+                group.backUp(name);
+            }
+            // Only e will remember these two foundings. The images of c and d stand for members that they never
+            // reached.
+            group.stopHealing();
+            for (int founding = 0; founding < 2; founding++) {
+                group.start(group.names);
+                group.names.forEach(group::awaitCaughtUp);
+                cutPower(group);
+            }
+            for (String name : group.except("e")) {
+                group.restoreAsImage(name);
+            }
+            group.start(RETURNING);
+            group.put("link/0", "acknowledged");
+            cutPower(group);
+
+            group.start(group.names);
+
+            assertThat(group.get("link/0")).as("a key that is never merged").isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
     void oneOfThreeMayRestartWhileAnotherIsDead() throws IOException {
         try (TestGroup group = witnessedGroup(3)) {
             group.stop("a");

@@ -200,6 +200,10 @@ final class TestGroup implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
+    void stopHealing() {
+        ticker.shutdownNow();
+    }
+
     /** Waits until the leader has these members, and no change is under way. */
     void awaitMembers(String... expected) {
         awaitTrue(() -> leads().keySet().stream()

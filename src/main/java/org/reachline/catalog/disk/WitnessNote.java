@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.DurableFiles;
@@ -17,32 +18,45 @@ import org.reachline.platform.store.Folders;
 public record WitnessNote(CatalogFolder catalog) {
     private static final int VERSION = 1;
 
-    record Note(long permit, Reach reach) {}
+    /** The {@code serial} is the highest that a founding without a member has reserved. */
+    record Note(long permit, Reach reach, long serial) {
+        Note joinedWith(Note other) {
+            return new Note(permit, other.reach.isBeyond(reach) ? other.reach : reach, Math.max(serial, other.serial));
+        }
+    }
 
     /** Makes this node a witness of a new permit, and of no other. */
     public void enrol(long permit, Reach reach) throws IOException {
-        write(new Note(permit, reach));
+        write(new Note(permit, reach, 0));
     }
 
     /** Raises the note to a reach, and returns the furthest so far. Throws unless this node has been the permit's witness all along. */
     public Reach attest(long permit, Reach reach) throws IOException {
-        Reach known = reachUnder(permit);
-        if (!reach.isBeyond(known)) {
-            return known;
+        Note known = noteOf(permit);
+        if (!reach.isBeyond(known.reach())) {
+            return known.reach();
         }
-        write(new Note(permit, reach));
+        write(new Note(permit, reach, known.serial()));
         return reach;
     }
 
-    private Reach reachUnder(long permit) throws IOException {
-        Reach furthest = null;
+    /** Stores and returns a serial that is a whole {@link GroupId#LEAP} beyond one that the founder has seen, and beyond all reserved before. */
+    public long reserve(long permit, long seen) throws IOException {
+        Note known = noteOf(permit);
+        long serial = Math.max(seen, known.serial()) + GroupId.LEAP;
+        write(new Note(permit, known.reach(), serial));
+        return serial;
+    }
+
+    private Note noteOf(long permit) throws IOException {
+        Note furthest = null;
         // A crash in the middle of a write leaves two files.
         for (Path file : Folders.list(folder())) {
             if (file.endsWith(Birthmarks.rightName(file))) {
                 Note note =
                         ChecksummedFile.read(file, VERSION, (_, body) -> Cbor.read(body.readAllBytes(), Note.class));
-                if (note.permit() == permit && (furthest == null || note.reach().isBeyond(furthest))) {
-                    furthest = note.reach();
+                if (note.permit() == permit) {
+                    furthest = furthest == null ? note : furthest.joinedWith(note);
                 }
             }
         }

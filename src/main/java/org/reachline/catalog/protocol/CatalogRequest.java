@@ -88,6 +88,9 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** Has a permit's witness store that the log goes at least this far. The reply is the furthest that it has stored. */
     record Attest(long permit, Reach reach) implements CatalogRequest<Reach> {}
 
+    /** Has a permit's witness store a serial for a founding without a member, beyond one that the founder has seen. That serial is the reply. */
+    record Reserve(long permit, long seen) implements CatalogRequest<Long> {}
+
     /** The operator's question to the leader for a small value of the table. One that is absent has no bytes. */
     record Get(String key) implements CatalogRequest<byte[]> {}
 

@@ -5,11 +5,14 @@ import java.util.UUID;
 /**
  * Names one Raft group. A group is founded once and never resumed from disks alone, so its history cannot fork.
  *
- * @param serial is one more than any that the founder has seen. It orders the groups of one {@link Lineage}.
+ * @param serial is more than any that the founder has seen. It orders the groups of one {@link Lineage}.
  * @param random tells this group from all others. It is 0 for a copy that no founding has made.
  */
 public record GroupId(long serial, long random) {
     public static final GroupId NONE = new GroupId(0, 0);
+
+    /** A founding without a member raises the serial by this, which is more than all foundings that it can have missed. */
+    public static final long LEAP = 1L << 32;
 
     /** Returns the name under which Ratis knows the group, and keeps its log. */
     public UUID asUuid() {

@@ -1,5 +1,6 @@
 package org.reachline.check;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
@@ -11,6 +12,8 @@ import org.reachline.model.task.Work;
  *
  * @param savedCpuSeconds the processor time that it had taken to compute what came from the store instead
  * @param graphMissing whether it was to keep its graph, and the store does not have all of that
+ * @param cpuSeconds the processor time of its tasks and of its own steps; null in a result from before 0.7.0
+ * @param startedMillis when it first got its turn, from the epoch; likewise
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record JobWork(
@@ -22,8 +25,10 @@ public record JobWork(
         long bytesSent,
         double savedCpuSeconds,
         double seconds,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean graphMissing) {
-    public static JobWork of(Work work, Duration elapsed) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean graphMissing,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double cpuSeconds,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long startedMillis) {
+public static JobWork of(Work work, Duration elapsed) {
         return new JobWork(
                 work.exploredStates(),
                 work.componentsBuilt(),
@@ -32,19 +37,22 @@ public record JobWork(
                 work.resumedStates(),
                 work.bytesSent(),
                 work.savedMillis() / 1000.0,
-                elapsed.toMillis() / 1000.0,
-                false);
+                elapsed.toMillis() / 1000.0, false, null, null);
     }
 
     JobWork withoutGraph() {
-        return with(seconds, true);
+        return with(seconds, true, cpuSeconds, startedMillis);
     }
 
     public JobWork after(Duration elapsed) {
-        return with(elapsed.toMillis() / 1000.0, graphMissing);
-    }
+        return with(elapsed.toMillis() / 1000.0, graphMissing, cpuSeconds, startedMillis);
+}
 
-    private JobWork with(double otherSeconds, boolean lacksGraph) {
+JobWork costing(long cpuMillis, long started) {
+return with(seconds, graphMissing, cpuMillis / 1000.0, started);
+}
+
+    private JobWork with(double otherSeconds, boolean lacksGraph, @Nullable Double cpu, @Nullable Long started) {
         return new JobWork(
                 exploredStates,
                 componentsBuilt,
@@ -53,7 +61,6 @@ public record JobWork(
                 resumedStates,
                 bytesSent,
                 savedCpuSeconds,
-                otherSeconds,
-                lacksGraph);
+                otherSeconds, lacksGraph, cpu, started);
     }
 }

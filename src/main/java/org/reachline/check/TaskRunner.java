@@ -13,11 +13,14 @@ import org.reachline.model.task.Witness;
 /** Answers tasks, on this machine or on a cluster. Thread-safe, and never waits for a task or another node. */
 @FunctionalInterface
 public interface TaskRunner {
-    /** Starts on a task, given by its canonical bytes. The run is speculative until it is confirmed. */
+    /** The subject of a task that has none of its own. */
+String FURTHER_QUESTION = "a further question";
+
+/** Starts on a task, given by its canonical bytes. The run is speculative until it is confirmed. */
     TaskRun start(byte[] task, CheckOptions options);
 
-    /** Does the same, and gives the names of the task's claims to whoever else shows its progress. */
-    default TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
+    /** Does the same, and gives the names of the task and of its claims to whoever else shows its progress. */
+default TaskRun start(byte[] task, CheckOptions options, String subject, List<String> claimNames) {
         return start(task, options);
     }
 

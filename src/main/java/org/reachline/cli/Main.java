@@ -45,6 +45,7 @@ public final class Main {
             SubmitCommand.class,
             ResultCommand.class,
             StatusCommand.class,
+ReportCommand.class,
             CancelCommand.class,
             QueryCommand.class,
             SimulateCommand.class,

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.platform.concurrent.CpuMeter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -45,6 +46,7 @@ final class Preloading {
         var _ = System.getLogger("");
         var _ = LoggerFactory.getILoggerFactory();
         var _ = Machine.memoryBytes();
+var _ = new CpuMeter();
     }
 
     private static void readSample() {

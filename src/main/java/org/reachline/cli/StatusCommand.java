@@ -1,5 +1,9 @@
 package org.reachline.cli;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Comparator;
+import org.reachline.check.Status;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -32,7 +36,7 @@ final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--jobs",
             paramLabel = "N",
-            description = "How many of the newest jobs to list. Default: ${DEFAULT-VALUE}.")
+            description = "How many of the newest jobs to list, and of those under way. Default: ${DEFAULT-VALUE}.")
     private int jobLimit = 20;
 
     @Mixin
@@ -54,8 +58,17 @@ final class StatusCommand implements Callable<Integer> {
                     .println(
                             json
                                     ? Json.write(new Overview(status, jobs))
-                                    : Printable.lines(StatusReport.of(status, jobs)));
-        }
-        return ExitCode.CLEAN;
-    }
+                                    : Printable.lines(StatusReport.of(status, jobs, underWay(client))));
+}
+return ExitCode.CLEAN;
+}
+
+/** A night's slowest jobs are seldom among its newest, so these are chosen from all that are selected: the stalled, and then the costliest. */
+private List<JobSummary> underWay(ClusterClient client) {
+return selection.query(jobLimit == 0 ? 0 : Integer.MAX_VALUE).narrowedTo(Set.of(Status.QUEUED, Status.RUNNING)).map(client::jobs).orElse(List.of()).stream()
+.filter(job -> job.activity() != null)
+.sorted(Comparator.<JobSummary>comparingLong(job -> requireNonNull(job.activity()).stalledSeconds()).thenComparingLong(job -> requireNonNull(job.cost()).cpuMillis()).reversed())
+.limit(jobLimit)
+.toList();
+}
 }

@@ -24,6 +24,8 @@ import org.reachline.model.task.Progress;
  * @param undecided what a complete job has left undecided, named as findings are; a query has its entry whatever its status
  * @param error the start of the result's
  * @param otherEndings how it ended in other copies of the catalog, which have since been merged
+ * @param cost null until the job has started, and if a release before 0.7.0 has ended it
+ * @param activity null unless it has started and not ended
  */
 public record JobSummary(
         String job,
@@ -39,7 +41,9 @@ public record JobSummary(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RevisionComparison against,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OtherEnding> otherEndings) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OtherEnding> otherEndings,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobCost cost,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobActivity activity) {
     public JobSummary {
         undecided = Objects.requireNonNullElse(undecided, List.of());
         otherEndings = Objects.requireNonNullElse(otherEndings, List.of());

@@ -1,5 +1,6 @@
 package org.reachline.decide;
 
+import org.reachline.platform.concurrent.CpuMeter;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -15,8 +16,13 @@ import org.reachline.platform.store.Store;
  * @param memory pays for large tables. It is closed for the decider when that returns.
  * @param store is {@link Store#NONE} with {@code --no-reuse}. A key starts with the kind of its value and that kind's version, and holds
  *     all that the value rests on. Only whole work is stored. Calls may wait for the network.
+ * @param meter is charged with the work of {@link #map}
  */
-public record Resources(IntSupplier cores, MemoryAccount memory, Store store) {
+public record Resources(IntSupplier cores, MemoryAccount memory, Store store, CpuMeter meter) {
+public Resources(IntSupplier cores, MemoryAccount memory, Store store) {
+this(cores, memory, store, new CpuMeter());
+}
+
     /** Returns some threads and memory, without a store. */
     public static Resources of(int threads, long memoryBytes) {
         return new Resources(() -> threads, new MemoryAccount(new MemoryPool(memoryBytes)), Store.NONE);
@@ -26,6 +32,6 @@ public record Resources(IntSupplier cores, MemoryAccount memory, Store store) {
     public <T, R> List<R> map(List<T> items, Function<T, R> work) {
         CoreTurns turns = new CoreTurns(cores);
         int threads = Math.max(cores.getAsInt(), Runtime.getRuntime().availableProcessors());
-        return Parallel.map(items, threads, item -> turns.take(() -> work.apply(item)));
+        return Parallel.map(items, threads, item -> turns.take(() -> meter.call(() -> work.apply(item))));
     }
 }

@@ -67,8 +67,7 @@ class CheckCommandTest {
                         "components_reused",
                         "configurations_reused",
                         "resumed_states",
-                        "bytes_sent",
-                        "seconds");
+                        "bytes_sent", "cpu_seconds", "started_millis", "seconds");
     }
 
     @Test

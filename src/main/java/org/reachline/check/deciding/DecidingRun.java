@@ -1,5 +1,6 @@
 package org.reachline.check.deciding;
 
+import org.reachline.platform.concurrent.CpuMeter;
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.List;
@@ -46,7 +47,7 @@ final class DecidingRun implements TaskRun {
     private final Queue<Decisions> inherited = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean changed = new AtomicBoolean(true);
     private final Stopwatch sinceInterim = Stopwatch.createStarted();
-    private final Stopwatch sinceCharged = Stopwatch.createStarted();
+    private final CpuMeter meter = new CpuMeter();
 
     private volatile @Nullable Board board;
     private volatile MemoryAccount memory;
@@ -56,8 +57,7 @@ final class DecidingRun implements TaskRun {
     /** Whether no decider was cut short by a limit or a defect. Only the deciding thread uses it. */
     private boolean whole = true;
 
-    /** The cores that it has held, times how long. */
-    private long heldCoreNanos;
+    
 
     private Optional<Answer> interim = Optional.empty();
 
@@ -72,7 +72,7 @@ final class DecidingRun implements TaskRun {
     /** Does the run's work on the calling thread. */
     void complete(Supplier<Answer> work) {
         try {
-            answer.complete(Interruption.call(() -> cancelled, work));
+            answer.complete(Interruption.call(() -> cancelled, () -> meter.call(work)));
         } catch (RuntimeException | Error failure) {
             answer.completeExceptionally(cancelled ? Failures.cancelled() : Failures.cause(failure));
         }
@@ -92,7 +92,7 @@ final class DecidingRun implements TaskRun {
             inherited.forEach(earlier -> earlier.postRunsTo(posted));
             try (MemoryAccount own = new MemoryAccount(pool)) {
                 memory = own;
-                decider.decide(posted, new Resources(() -> cores, own, store));
+                decider.decide(posted, new Resources(() -> cores, own, store, meter));
                 shortage = own.familyRefusal().map(Throwable.class::cast).orElse(shortage);
             } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
                 Interruption.poll();
@@ -123,27 +123,22 @@ final class DecidingRun implements TaskRun {
 
     /** More nodes cannot give it more memory, so it reports no more than would have it moved to a larger group. */
     @Override
-    public synchronized Progress progress() {
-        charge();
+    public Progress progress() {
         return new Progress(
                 0,
                 0,
                 Progress.Phase.DECIDING,
-                TimeUnit.NANOSECONDS.toMillis(heldCoreNanos),
+                meter.millis(),
                 MOST_USEFUL_CORES,
                 Math.min(memory.familyBytes(), pool.limitBytes() / 2));
     }
 
     @Override
-    public synchronized void resize(List<Assignment.Member> members) {
-        charge();
+    public void resize(List<Assignment.Member> members) {
         cores = Math.max(1, members.getFirst().threads());
     }
 
-    private void charge() {
-        heldCoreNanos += cores * sinceCharged.elapsed().toNanos();
-        sinceCharged.reset().start();
-    }
+    
 
     @Override
     public synchronized Optional<Answer> interim() {

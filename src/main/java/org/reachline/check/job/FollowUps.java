@@ -92,7 +92,8 @@ final class FollowUps {
             TaskRun run = runner.start(
                     question.part().canonical().bytes(),
                     options.withMaxStates(question.mostStates().applyAsLong(options.maxStates())),
-                    question.claimNames());
+                    TaskRunner.FURTHER_QUESTION,
+question.claimNames());
             underWay.put(run, waiting.remove());
             run.confirm();
             var _ = run.answer()

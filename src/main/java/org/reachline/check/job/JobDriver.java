@@ -534,8 +534,7 @@ final class JobDriver implements Job {
                                 judged, index -> parsed.properties().get(index).title()));
         TaskRun run = runner.start(
                 part.canonical().bytes(),
-                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,
-                claimNames);
+                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options, subjectOf(part), claimNames);
         underWay.add(part, run);
         var _ = run.answer()
                 .whenComplete((answer, failure) -> step(() -> {
@@ -558,11 +557,14 @@ final class JobDriver implements Job {
     }
 
     private String describe(ModelPart part, Throwable failure) {
+return subjectOf(part) + ": " + part.canonical().restoreNames(Failures.describe(failure));
+}
+
+private String subjectOf(ModelPart part) {
         List<String> names = part.configurations().stream()
                 .map(index -> parsed.model().configurations().get(index).name())
                 .toList();
-        return (names.size() == 1 ? "configuration " : "configurations ") + String.join(", ", names) + ": "
-                + part.canonical().restoreNames(Failures.describe(failure));
+        return (names.size() == 1 ? "configuration " : "configurations ") + String.join(", ", names);
     }
 
     private void finish(Result last) {

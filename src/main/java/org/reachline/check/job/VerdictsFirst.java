@@ -45,12 +45,12 @@ final class VerdictsFirst implements TaskRunner {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options) {
-        return start(task, options, List.of());
+        return start(task, options, FURTHER_QUESTION, List.of());
     }
 
     @Override
-    public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
-        TaskRun whole = runner.start(task, options, claimNames);
+    public TaskRun start(byte[] task, CheckOptions options, String subject, List<String> claimNames) {
+        TaskRun whole = runner.start(task, options, subject, claimNames);
         EarlyRun run = new EarlyRun(whole, whole.answer().copy());
         underWay.add(run);
         var _ = run.answer().whenComplete((_, _) -> underWay.remove(run));

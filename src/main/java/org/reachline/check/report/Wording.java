@@ -1,5 +1,6 @@
 package org.reachline.check.report;
 
+import java.time.Duration;
 import com.google.common.base.Joiner;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -30,7 +31,16 @@ public final class Wording {
         return unit == null ? number(count) : number(unit.inSuffixes(count)) + unit.suffix();
     }
 
-    /** Returns, for example, "1 state" or "1,024 states". */
+    /** Returns, for example, "4.2 s", "3 min 5 s" or "2 h 10 min". */
+public static String duration(long millis) {
+Duration time = Duration.ofMillis(Math.max(0, millis));
+if (time.toHours() > 0) {
+return number(time.toHours()) + " h " + time.toMinutesPart() + " min";
+}
+return time.toMinutes() > 0 ? time.toMinutes() + " min " + time.toSecondsPart() + " s" : String.format(Locale.ROOT, "%.1f s", time.toMillis() / 1000.0);
+}
+
+/** Returns, for example, "1 state" or "1,024 states". */
     public static String count(Number value, String noun) {
         String digits = number(value);
         return digits + " " + noun + (digits.equals("1") ? "" : "s");

@@ -56,7 +56,7 @@ final class ClusterJob {
         this.spent = spent;
         this.runner = runner;
         steps = new OverdueSteps(
-                threads.apply(ending::completeExceptionally), whenOverdue.apply(ending::completeExceptionally));
+                runner.metering(threads.apply(ending::completeExceptionally)), runner.metering(whenOverdue.apply(ending::completeExceptionally)));
         sources = Suppliers.memoize(() -> {
             Sources unpacked = spec.unpack().sources();
             constants = unpacked.asked().constants();
@@ -68,7 +68,7 @@ final class ClusterJob {
         var _ = check(() -> read(sources.get()), age, spent, spec.options(), runner::show)
                 .thenApply(own -> own.withConstants(constants))
                 .thenCompose(this::compare)
-                .thenApply(JobEnding::of)
+                .thenApply(runner::endingOf)
                 .thenApply(ending::complete)
                 .exceptionally(ending::completeExceptionally);
         var _ = ending.whenComplete((_, _) -> cancelled.complete(null));
@@ -109,7 +109,7 @@ final class ClusterJob {
                                 throw Failures.cancelled();
                             }
                             String cause = Failures.describe(failure);
-                            throw new UncomparedException(cause, JobEnding.of(RevisionComparer.uncompared(own, cause)));
+                            throw new UncomparedException(cause, runner.endingOf(RevisionComparer.uncompared(own, cause)));
                         });
     }
 

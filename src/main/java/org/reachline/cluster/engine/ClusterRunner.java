@@ -1,5 +1,10 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.model.language.diagnostic.Excerpts;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.check.ResultLabels;
+import org.reachline.cluster.JobCost;
+import org.reachline.platform.concurrent.CpuMeter;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -51,12 +56,15 @@ public final class ClusterRunner implements TaskRunner {
     /** The deciders start wide on a large model whose job waits only for them, since their first seconds can use many cores. */
     private static final Estimate DECIDING_A_LINE = new Estimate(10_000, 8);
 
-    private final String job;
+    private static final int LONGEST_SUBJECT = 80;
+
+private final String job;
     private final Engine.TaskRequests requests;
     private final OpenRequests open;
     private final Planner planner;
     private final Executor lookups;
     private final GraphRetries graphRetries;
+private final CpuMeter meter = new CpuMeter();
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
 
     /** The runs that are under way, or that a full heap has ended. */
@@ -86,23 +94,44 @@ public final class ClusterRunner implements TaskRunner {
         this.requests = requests;
         open = new OpenRequests(requests);
         this.planner = planner;
-        this.lookups = lookups;
-    }
+        this.lookups = meter.metering(lookups);
+}
+
+/** Returns an executor whose steps count towards the job's processor time. */
+public Executor metering(Executor steps) {
+return meter.metering(steps);
+}
+
+/** Returns the job's result with its start and its processor time. */
+public Result withCost(Result result) {
+JobCost cost = costOf(result);
+return ResultLabels.withCost(result, cost.cpuMillis(), cost.startedMillis());
+}
+
+JobEnding endingOf(Result result) {
+JobCost cost = costOf(result);
+return JobEnding.of(ResultLabels.withCost(result, cost.cpuMillis(), cost.startedMillis()), cost);
+}
+
+private JobCost costOf(Result result) {
+double savedSeconds = result instanceof Result.Judged judged ? judged.work().savedCpuSeconds() : 0;
+return requests.cost().plus(meter.millis(), Math.round(1_000 * savedSeconds));
+}
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options) {
-        return start(task, options, List.of());
+        return start(task, options, FURTHER_QUESTION, List.of());
     }
 
     @Override
-    public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
+    public TaskRun start(byte[] task, CheckOptions options, String subject, List<String> claimNames) {
         Scoped whole = new Scoped(RunRequest.exactly(task, options, claimNames), "");
         if (options.keepGraph()) {
             reusedGraphs.add(whole);
         }
         Function<RunRequest, TaskRun> unlessStored = request -> {
             reusedGraphs.remove(whole);
-            return ask(request);
+            return ask(request, Excerpts.of(subject, LONGEST_SUBJECT));
         };
         TaskRun run = AssembledRun.start(task, options, claimNames, planner, unlessStored, lookups);
         unanswered.add(run);
@@ -118,11 +147,11 @@ public final class ClusterRunner implements TaskRunner {
     }
 
     /** A task that may not be shared gets a run of its own, under a name that the job's next driver would choose too. */
-    private TaskRun ask(RunRequest request) {
+    private TaskRun ask(RunRequest request, String subject) {
         String scope = Planner.mayShareResults(request.options())
                 ? ""
                 : job + "/" + unshared.add(Arrays.hashCode(request.task()), 1);
-        RemoteRun run = new RemoteRun(new Scoped(request, scope));
+        RemoteRun run = new RemoteRun(new Scoped(request, scope), subject);
         run.ask(scope);
         return run;
     }
@@ -223,7 +252,7 @@ public final class ClusterRunner implements TaskRunner {
     private CompletableFuture<Void> repeatLostGraphs(CompletableFuture<?> wanted) {
         List<CompletableFuture<?>> ends = new ArrayList<>();
         for (Scoped lost : wanted.isDone() ? List.<Scoped>of() : List.copyOf(lostGraphs)) {
-            RemoteRun run = new RemoteRun(lost);
+            RemoteRun run = new RemoteRun(lost, "a graph that was lost");
             var _ = wanted.whenComplete((_, _) -> run.cancel());
             run.confirm();
             run.ask(lost.scope() + "/" + KEEPING_GRAPH + "/" + repeats.add(lost, 1));
@@ -273,12 +302,14 @@ public final class ClusterRunner implements TaskRunner {
 
     private final class RemoteRun extends RequestedRun {
         private final Scoped origin;
+private final String subject;
 
         /** The answer of a run that kept no graph. It stands, whatever becomes of the run that is to keep one. */
         private volatile Optional<Answer> withoutGraph = Optional.empty();
 
-        RemoteRun(Scoped origin) {
-            super(requests, open);
+        RemoteRun(Scoped origin, String subject) {
+super(requests, open);
+this.subject = subject;
             this.origin = origin;
         }
 
@@ -290,7 +321,7 @@ public final class ClusterRunner implements TaskRunner {
             Optional<PlannedRace> race = planner.race(task, options);
             TaskSpec spec = race.map(PlannedRace::terms).map(plain::raced).orElse(plain);
             ask(
-                    spec.asked(request.claimNames(), request.questions(), request.patient()),
+                    spec.asked(subject, request.claimNames(), request.questions(), request.patient()),
                     reply -> {
                         Answer given = answerOf(reply);
                         if (race.isPresent()

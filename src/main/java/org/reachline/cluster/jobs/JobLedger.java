@@ -1,5 +1,7 @@
 package org.reachline.cluster.jobs;
 
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.JobCost;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.cluster.jobs.JobKeys.END;
 import static org.reachline.cluster.jobs.JobKeys.JOB;
@@ -186,10 +188,10 @@ public final class JobLedger {
     }
 
     /** Ends a job with no verdict, unless it has ended. */
-    public void abandon(LedgerEntry entry, Status status, String error) {
+    public void abandon(LedgerEntry entry, Status status, String error, @Nullable JobCost cost) {
         JobRecord job = entry.job();
         boolean compared = status == Status.FAILED && spec(job).sources().holdOldModel();
-        end(entry, JobEnding.unanswered(new Result.Unanswered(job.model(), job.id(), status, error), compared));
+        end(entry, JobEnding.unanswered(new Result.Unanswered(job.model(), job.id(), status, error), compared, cost));
     }
 
     public Optional<LedgerEntry> find(String id) {

@@ -54,7 +54,7 @@ final class OutdatedPasses {
                 outline.findings(),
                 concat(outline.undecided(), added),
                 amended(outline.against(), end, added),
-                outline.error())));
+                outline.error(), outline.cost())));
     }
 
     Packed amended(JobRecord job, EndRecord end, Packed result) {

@@ -1,5 +1,7 @@
 package org.reachline.cluster.leader;
 
+import org.reachline.cluster.JobActivity;
+import org.reachline.cluster.JobCost;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
@@ -27,8 +29,10 @@ public record JobView(
         Status status,
         Progress progress,
         @Nullable EndRecord end,
-        List<JobSummary.OtherEnding> otherEndings) {
-    private static final int FIXED_BYTES = 200;
+        List<JobSummary.OtherEnding> otherEndings,
+@Nullable JobCost costSoFar,
+@Nullable JobActivity activity) {
+    private static final int FIXED_BYTES = 400;
     private static final int MOST_BYTES_A_CHARACTER = 3;
 
     long roughBytes() {
@@ -55,7 +59,6 @@ public record JobView(
                         ? List.of(Undecided.OF_QUERY)
                         : outline.undecided(),
                 outline.against(),
-                outline.error(),
-                otherEndings);
+                outline.error(), otherEndings, end == null ? costSoFar : outline.cost(), activity);
     }
 }

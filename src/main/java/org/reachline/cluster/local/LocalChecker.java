@@ -1,5 +1,6 @@
 package org.reachline.cluster.local;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -59,12 +60,12 @@ public final class LocalChecker implements AutoCloseable {
 
     private int openJobs;
 
-    private record Check(String id, CheckOptions options, LocalJob job, AtomicReference<Progress> shown)
-            implements Job {
-        @Override
-        public CompletableFuture<Result> result() {
-            return job.result();
-        }
+    /** Its {@code costing} adds the cost to the job's result, once the job has been opened. */
+private record Check(String id, CheckOptions options, LocalJob job, AtomicReference<Progress> shown, AtomicReference<UnaryOperator<Result>> costing, CompletableFuture<Result> result) implements Job {
+Check(String id, CheckOptions options, LocalJob job) {
+this(id, options, job, new AtomicReference<>(Progress.NONE), new AtomicReference<>(UnaryOperator.identity()), new CompletableFuture<>());
+var _ = job.result().thenAccept(last -> result.complete(requireNonNull(costing.get()).apply(last)));
+}
 
         @Override
         public Progress progress() {
@@ -108,7 +109,7 @@ public final class LocalChecker implements AutoCloseable {
     public Job check(String name, Duration age, Duration spent, Supplier<ParsedModel> model, CheckOptions options) {
         String id = "local-" + submitted.incrementAndGet();
         Check check = new Check(
-                id, options, new LocalJob(name, id, age, spent, model, options), new AtomicReference<>(Progress.NONE));
+                id, options, new LocalJob(name, id, age, spent, model, options));
         unfinished.add(check);
         var _ = check.result().thenRun(() -> unfinished.remove(check));
         cluster.execute(() -> {
@@ -151,9 +152,9 @@ public final class LocalChecker implements AutoCloseable {
                 check.options(),
                 requests -> {
                     job.showVerdictsTo(requests::show);
-                    job.begin(
-                            new ClusterRunner(check.id(), requests, planner, Runnable::run),
-                            drivers.forNextJob(job::fail));
+                    ClusterRunner runner = new ClusterRunner(check.id(), requests, planner, Runnable::run);
+check.costing().set(runner::withCost);
+job.begin(runner, runner.metering(drivers.forNextJob(job::fail)));
                 },
                 check.shown()::set);
         var _ = job.result()

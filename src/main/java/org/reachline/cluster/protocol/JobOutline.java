@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import org.reachline.cluster.JobCost;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.math.BigInteger;
 import java.util.List;
@@ -18,7 +19,8 @@ public record JobOutline(
         List<String> findings,
         List<String> undecided,
         @Nullable RevisionComparison against,
-        @Nullable String error) {
+        @Nullable String error,
+@Nullable JobCost cost) {
     public static final JobOutline NONE = ofVerdicts(List.of());
 
     private static final int LONGEST_ERROR = 300;
@@ -31,10 +33,10 @@ public record JobOutline(
     /** Version 1 of the catalog holds only the array of verdicts. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static JobOutline ofVerdicts(List<JobSummary.Verdict> verdicts) {
-        return new JobOutline(verdicts, List.of(), List.of(), null, null);
+        return new JobOutline(verdicts, List.of(), List.of(), null, null, null);
     }
 
-    public static JobOutline of(Result result) {
+    public static JobOutline of(Result result, @Nullable JobCost cost) {
         if (result instanceof Result.Judged judged) {
             return new JobOutline(
                     judged.configurations().stream()
@@ -51,14 +53,13 @@ public record JobOutline(
                     result.against(),
                     result instanceof Result.Decided decided && decided.error() != null
                             ? Excerpts.of(decided.error(), LONGEST_ERROR)
-                            : null);
-        }
+                            : null, cost);
+}
         String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
         return new JobOutline(
                 List.of(),
                 Findings.of(result).stream().map(Finding::name).toList(),
                 List.of(),
-                result.against(),
-                error);
+                result.against(), error, cost);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import org.reachline.cluster.JobCost;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,10 @@ public sealed interface Report extends SessionMessage {
         }
     }
 
-    /** A job cannot end without this answer. */
+    /** An earlier leader has said that a job had cost this. */
+record RecallCost(DriverId driver, JobCost cost) implements OfJob {}
+
+/** A job cannot end without this answer. */
     record Confirm(DriverId driver, String run) implements OfJob {}
 
     /** A job no longer needs this answer. */

@@ -16,6 +16,7 @@ import org.reachline.model.task.Estimate;
  *
  * @param run names the work over all its attempts; requests for the same run share one answer
  * @param race null unless the scheduler chooses the method. Its forecast then takes the place of the estimate.
+ * @param subject what the job that asks calls the task, such as "configuration Auto"
  * @param claimNames what the job that asks calls the task's claims, for its progress
  * @param patient whether the job would rather hear of a run that answers some of its questions than have a new one made
  * @param decides whether the task is a whole model for the deciders. Like a composition it has no checkpoint, and it uses the cores of one node.
@@ -26,8 +27,7 @@ public record TaskSpec(
         CheckOptions options,
         Estimate estimate,
         @Nullable RaceTerms race,
-        List<String> claimNames,
-        TaskQuestions questions,
+        String subject, List<String> claimNames, TaskQuestions questions,
         boolean patient,
         boolean decides) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
@@ -50,11 +50,7 @@ public record TaskSpec(
                 local ? Packed.holding(task) : Packed.of(task),
                 options,
                 estimate,
-                null,
-                List.of(),
-                TaskQuestions.NONE,
-                false,
-                false);
+                null, "a task", List.of(), TaskQuestions.NONE, false, false);
     }
 
     /** Returns the task of the deciders. No limit on a count bears on it. */
@@ -63,7 +59,7 @@ public record TaskSpec(
         CheckOptions options =
                 new CheckOptions(reuse, usual.method(), 0, usual.maxStates(), false, usual.checkpointMillis());
         TaskSpec plain = of(model, options, scope, estimate, local);
-        return new TaskSpec(plain.run, plain.task, options, estimate, null, List.of(), TaskQuestions.NONE, false, true);
+        return new TaskSpec(plain.run, plain.task, options, estimate, null, "the proofs", List.of(), TaskQuestions.NONE, false, true);
     }
 
     /** Returns that of the task's first run. */
@@ -78,11 +74,11 @@ public record TaskSpec(
 
     /** Leaves the choice of method to the scheduler. */
     public TaskSpec raced(RaceTerms terms) {
-        return new TaskSpec(run, task, options, estimate, terms, claimNames, questions, patient, decides);
+        return new TaskSpec(run, task, options, estimate, terms, subject, claimNames, questions, patient, decides);
     }
 
     /** Adds what a job says about its request. */
-    public TaskSpec asked(List<String> names, TaskQuestions asked, boolean patiently) {
-        return new TaskSpec(run, task, options, estimate, race, names, asked, patiently, decides);
+    public TaskSpec asked(String called, List<String> names, TaskQuestions asked, boolean patiently) {
+        return new TaskSpec(run, task, options, estimate, race, called, names, asked, patiently, decides);
     }
 }

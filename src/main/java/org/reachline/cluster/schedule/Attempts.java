@@ -393,7 +393,9 @@ final class Attempts {
         boolean again = shortages.findsRemedy(attempt, cause);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
-        if (!again) {
+if (again) {
+attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
+} else {
             endRun(attempt, ending);
         }
     }
@@ -401,6 +403,7 @@ final class Attempts {
     private void fail(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
+attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
         if (attempt.run.retries.fail(
                 kind, attempt.cores(), fleet.local ? 0 : fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended() && !attempt.guest) {
@@ -432,7 +435,8 @@ final class Attempts {
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
         run.lastAttempt = number;
-        runs.begin(run.task);
+        runs.begin(run.task, environment.nowMillis());
+run.meter.beginAttempt(environment.nowMillis());
         run.inheritsTurn = false;
         byNumber.put(number, attempt);
         return attempt;

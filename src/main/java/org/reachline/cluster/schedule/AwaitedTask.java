@@ -50,6 +50,9 @@ final class AwaitedTask {
     /** Whether any of its runs has had an attempt. */
     boolean begun;
 
+/** When the first of them began. */
+long begunAtMillis;
+
     /** The breakdown of the last leader, if it had a part in that. */
     @Nullable
     NodeLoss inheritedLoss;

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.cluster.JobCost;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -248,6 +249,7 @@ final class Drivers {
         undeliveredBytes += spec.size();
         job.fileBytes = spec.size() + spec.sources().plainBytes();
         host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job)));
+job.tellCost();
     }
 
     /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
@@ -300,7 +302,7 @@ final class Drivers {
             CheckOptions options = job.entry.job().options();
             long graceMillis = Math.max(LEAST_GRACE_MILLIS, options.timeLimitMillis() / TIME_LIMIT_PER_GRACE);
             if (nowMillis - job.overdueSinceMillis.getAsLong() >= graceMillis) {
-                ledger.abandon(job.entry, Status.FAILED, options.timeLimitError() + " while the job waited for a node");
+                giveUp(job, options.timeLimitError() + " while the job waited for a node");
             }
         }
     }
@@ -309,6 +311,7 @@ final class Drivers {
     void fail(ScheduledJob job, String cause, @Nullable JobEnding soFar) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
+job.account.noteRestart();
         if (failures.computeIfAbsent(job, _ -> new DriverFailures())
                 .add(
                         job,
@@ -320,7 +323,7 @@ final class Drivers {
         } else if (soFar != null) {
             ledger.end(job.entry, soFar);
         } else {
-            ledger.abandon(job.entry, Status.FAILED, "gave up after repeated failures; the last: " + cause);
+            giveUp(job, "gave up after repeated failures; the last: " + cause);
         }
     }
 
@@ -328,14 +331,13 @@ final class Drivers {
     void lose(WorkerHost host, NodeLoss loss) {
         for (ScheduledJob job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);
-            boolean waited =
+job.account.noteRestart();
+boolean waited =
                     !job.awaited.isEmpty() && !job.hasNews && loss.atMillis() - job.activeAtMillis > IDLE_MILLIS;
             job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, !waited || loss.failed());
             // Tasks that are under way may yet bring it further.
             if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(task -> task.confirmed)) {
-                ledger.abandon(
-                        job.entry,
-                        Status.FAILED,
+                giveUp(job,
                         "gave up after " + CrashAttribution.MOST_ENDED_NODES
                                 + " nodes broke down while they ran this job");
             } else if (job.suspicion.confined()) {
@@ -422,7 +424,11 @@ final class Drivers {
         return job.owner.startedJobs() == 0 ? 2 : 1;
     }
 
-    /** Stops a job's driver, and returns its node. */
+    private void giveUp(ScheduledJob job, String error) {
+ledger.abandon(job.entry, Status.FAILED, error, job.drives == 0 ? null : job.account.cost());
+}
+
+/** Stops a job's driver, and returns its node. */
     private WorkerHost drop(ScheduledJob job) {
         WorkerHost host = requireNonNull(job.driver);
         host.send(new LeaderOrder.DropJob(job.driverId()));
@@ -433,6 +439,9 @@ final class Drivers {
     private void assign(ScheduledJob job, WorkerHost host, long number) {
         endWait(job);
         job.owner.drivenJobs++;
+if (job.drives == 0) {
+job.account = new JobAccount(JobCost.startedAt(environment.wallMillis()));
+}
         job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);
     }

@@ -38,6 +38,7 @@ final class Run {
     final RetryPolicy retries = new RetryPolicy();
     final CrashAttribution suspicion = new CrashAttribution();
     final GroupMemory memory = new GroupMemory();
+final RunMeter meter = new RunMeter();
     final RunHistory history;
 
     Entitlement entitlement = Entitlement.DUE;

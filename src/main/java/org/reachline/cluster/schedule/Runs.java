@@ -56,7 +56,8 @@ final class Runs {
     }
 
     /** Notes that a task has an attempt. */
-    void begin(AwaitedTask task) {
+    void begin(AwaitedTask task, long nowMillis) {
+task.begunAtMillis = task.begun ? task.begunAtMillis : nowMillis;
         task.begun = true;
         awake.add(task);
     }
@@ -100,7 +101,7 @@ final class Runs {
         });
         task.waiters.add(job);
         job.awaited.add(task);
-        job.noteClaimNames(task.name(), spec.claimNames());
+        job.noteNames(spec);
         if (checkpoints.runs().contains(task.name())) {
             notes.claim(job.id(), task.name());
         }
@@ -125,7 +126,8 @@ final class Runs {
                         run -> notes.claims(job.id(), run) && savedStates(run) > savedStates(own.run()));
     }
 
-    private long savedStates(String run) {
+    /** Returns -1 if the run has no checkpoint. */
+long savedStates(String run) {
         return checkpoints.newest(run).map(CheckpointLedger.Mark::states).orElse(-1L);
     }
 
@@ -149,6 +151,7 @@ final class Runs {
             job.awaited.remove(task);
             job.suspicion.progressed();
             job.endedTasks++;
+job.account.noteAdvance();
             job.answeredStates = LongMath.saturatedAdd(
                     job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
             LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), task.name(), ending, !job.equals(credited));

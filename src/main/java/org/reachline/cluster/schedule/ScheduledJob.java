@@ -1,5 +1,8 @@
 package org.reachline.cluster.schedule;
 
+import static java.util.Objects.requireNonNull;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.JobCost;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -64,7 +67,10 @@ final class ScheduledJob {
     @Nullable
     VerdictsSoFar verdicts;
 
-    long answeredStates;
+    /** It counts from the job's first driver. */
+JobAccount account = new JobAccount(JobCost.startedAt(0));
+
+long answeredStates;
     int endedTasks;
 
     /** The runs that its present driver has asked for. */
@@ -73,8 +79,10 @@ final class ScheduledJob {
     private long askedAtMillis;
     private long driverNumber;
 
-    /** By the run, since jobs that share one may name its claims differently. */
-    private final Map<String, List<String>> claimNames = new HashMap<>();
+    private record Names(String subject, List<String> claims) {}
+
+/** By the run, since jobs that share one may name it and its claims differently. */
+private final Map<String, Names> names = new HashMap<>();
 
     ScheduledJob(LedgerEntry entry, JobOwner owner) {
         this.entry = entry;
@@ -129,20 +137,36 @@ final class ScheduledJob {
 
     void reply(LeaderOrder.Reply reply) {
         hasNews = true;
+tellCost();
         if (driver != null) {
             driver.send(reply);
         }
     }
 
-    void noteClaimNames(String run, List<String> names) {
-        if (!names.isEmpty()) {
-            claimNames.put(run, names);
-        }
-    }
+    void tellCost() {
+if (driver != null) {
+driver.send(new LeaderOrder.Charged(id(), account.cost()));
+}
+}
+
+/** Takes what an earlier leader had counted, unless this one has counted for longer. */
+void recall(JobCost earlier) {
+if (earlier.startedMillis() < account.cost().startedMillis() || earlier.cpuMillis() > account.cost().cpuMillis()) {
+account = new JobAccount(earlier);
+}
+}
+
+void noteNames(TaskSpec asked) {
+names.merge(asked.run(), new Names(asked.subject(), asked.claimNames()), (known, fresh) -> fresh.claims().isEmpty() ? known : fresh);
+}
+
+String subjectOf(AwaitedTask task) {
+return requireNonNull(names.get(task.name())).subject();
+}
 
     Progress progress() {
         return awaited.stream()
-                .map(task -> task.progress().withClaimNames(claimNames.getOrDefault(task.name(), List.of())))
+                .map(task -> task.progress().withClaimNames(requireNonNull(names.get(task.name())).claims()))
                 .reduce(Progress.ofStates(answeredStates, 0), Progress::plus)
                 .withVerdicts(verdicts);
     }

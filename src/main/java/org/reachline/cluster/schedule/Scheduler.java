@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.cluster.JobActivity;
+import org.reachline.cluster.JobCost;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +56,7 @@ public final class Scheduler {
     private final CheckpointKeepers keepers;
     private final Takeover takeover;
     private final BacklogForecast forecast;
+private final JobAccounting accounting;
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
@@ -73,6 +76,7 @@ public final class Scheduler {
         keepers = new CheckpointKeepers(lead, fleet, runs, attempts, orphans);
         takeover = new Takeover(now());
         forecast = new BacklogForecast(fleet, drivers, runs);
+accounting = new JobAccounting(fleet, drivers, runs, attempts, now());
         lead.jobs()
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
@@ -171,6 +175,7 @@ public final class Scheduler {
                     attempt.progress = progress;
                     attempt.searched = progress.phase() == Progress.Phase.SEARCHING ? progress : attempt.searched;
                     attempt.unheard = false;
+accounting.charge(attempt, now());
                 }));
         reports.forEach(report -> handle(host, report));
     }
@@ -226,6 +231,7 @@ public final class Scheduler {
         }
         attempts.review();
         express.review(now());
+accounting.review(now());
         log.review(attempts.all(), this::waitingTasks, fleet.usable(now()), now());
     }
 
@@ -244,7 +250,21 @@ public final class Scheduler {
         return drivers.find(job).filter(drivers::underWay).map(ScheduledJob::progress);
     }
 
-    public Progress progress() {
+    /** Returns what an unfinished job has cost, once it has started. */
+public Optional<JobCost> cost(String job) {
+return drivers.find(job).filter(one -> one.drives > 0).map(one -> one.account.cost());
+}
+
+/** Returns what an unfinished job is doing, once it has started. */
+public Optional<JobActivity> activity(String job) {
+return drivers.find(job).filter(one -> one.drives > 0).map(one -> accounting.activityOf(one, now()));
+}
+
+private int stalledJobs() {
+return (int) drivers.all().stream().filter(job -> job.account.stalledSeconds() > 0).count();
+}
+
+public Progress progress() {
         return runs.tasks().stream().map(AwaitedTask::progress).reduce(Progress.NONE, Progress::plus);
     }
 
@@ -291,8 +311,7 @@ public final class Scheduler {
                 lead.jobs().endedJobs(),
                 waitingTasks(),
                 runs.tasks().size() - waitingTasks(),
-                forecast.coresWanted(now()),
-                null);
+                forecast.coresWanted(now()), forecast.secondsLeft(now()), stalledJobs());
     }
 
     /** Passes on the answers that single nodes have found for short jobs while there was no leader. */
@@ -365,7 +384,8 @@ public final class Scheduler {
     }
 
     private ScheduledJob add(LedgerEntry entry) {
-        ScheduledJob job = drivers.add(entry);
+        forecast.noteAdmission(now());
+ScheduledJob job = drivers.add(entry);
         var _ = entry.ended().thenRun(() -> remove(job));
         return job;
     }
@@ -374,6 +394,7 @@ public final class Scheduler {
         List.copyOf(job.awaited).forEach(task -> withdraw(job, task));
         drivers.remove(job);
         replies.forget(job);
+forecast.noteEnding(now());
         lead.notes().forget(job.id());
         if (!takingOver) {
             runs.forgetUnclaimedCheckpoints();
@@ -423,7 +444,11 @@ public final class Scheduler {
                         .ifPresent(task -> task.sighted(task.runs().getFirst(), recall.sightings()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
-            case Report.VerdictsKnown known -> job.verdicts = known.verdicts();
+            case Report.RecallCost recall -> job.recall(recall.cost());
+case Report.VerdictsKnown known -> {
+job.verdicts = known.verdicts();
+job.account.noteAdvance();
+}
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.JobCost;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,12 +41,14 @@ final class DrivenJob implements Engine.TaskRequests {
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
     private Optional<Report> verdicts = Optional.empty();
+private volatile JobCost cost;
 
     DrivenJob(DriverId id, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
         this.leaderlessMillis = leaderlessMillis;
         this.id = id;
         this.environment = environment;
         this.reports = reports;
+cost = JobCost.startedAt(environment.wallMillis());
     }
 
     DriverId id() {
@@ -98,9 +101,19 @@ final class DrivenJob implements Engine.TaskRequests {
         }
     }
 
-    /** Says it all again, in a new session. */
+    void deliver(LeaderOrder.Charged order) {
+cost = order.cost();
+}
+
+@Override
+public JobCost cost() {
+return cost;
+}
+
+/** Says it all again, in a new session. */
     void repeat() {
         reports.accept(new Report.Driving(id));
+reports.accept(new Report.RecallCost(id, cost));
         open.values().forEach(request -> reports.accept(new Report.Ask(id, request.task())));
         sighted.forEach((run, sightings) -> {
             if (open.containsKey(run)) {

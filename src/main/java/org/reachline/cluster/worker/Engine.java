@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.JobCost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -108,7 +109,12 @@ public interface Engine extends TaskEngine {
             return 0;
         }
 
-        /** Has the job's progress show these from now on. */
+        /** Returns what the leader has last said of the job's cost. It says so before each reply. */
+default JobCost cost() {
+return JobCost.startedAt(0);
+}
+
+/** Has the job's progress show these from now on. */
         default void show(VerdictsSoFar verdicts) {}
 
         void confirm(String run);

@@ -1,4 +1,5 @@
 // One revision: what is new in it, its counterexamples, its configurations and its warnings.
+import { activityOf } from "./activity.js";
 import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
@@ -55,7 +56,8 @@ export function jobView(root, job, choice) {
   let listed;
   return async () => {
     const result = await get(jobPath(job));
-    if (!listed || (result.against && !listed.against)) listed = (await get("jobs", { job })).jobs[0];
+    if (!listed || isPending(listed) || (result.against && !listed.against))
+      listed = (await get("jobs", { job })).jobs[0];
     const asksQuery = listed && isQuery(listed);
     if (root.isConnected) setTitle([result.model, ...givenOptions(listed)].join(" "));
     redraw(
@@ -71,11 +73,12 @@ export function jobView(root, job, choice) {
             `, ${date(listed.submitted_millis)}`,
           )
         : "",
-      element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
+      element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result), cpuTime(listed)),
       asksQuery ? query(listed.questions?.query ?? "", result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
       result.left_out ? element("p", { id: "partial" }, element("strong", {}, ONLY_A_PART)) : "",
       result.against ? comparison(job, result.against, listed?.judgement) : "",
+      isPending(result) && listed?.activity ? activityOf(listed) : "",
       result.progress ? progress(result.progress) : "",
     );
     pending.hidden = !isPending(result);
@@ -111,6 +114,10 @@ function totals({ status, states, edges, work }) {
   if (states === undefined) return "";
   const counts = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])];
   return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
+}
+
+function cpuTime(job) {
+  return job?.cost && !isPending(job) ? `, ${duration(job.cost.cpu_millis)} of processor time` : "";
 }
 
 function progress({ states, zones = 0, frontier, judging, verdicts }) {

@@ -95,6 +95,7 @@ function status(job) {
     default:
       if (job.progress.verdicts?.failed)
         return badge("deadlock", `${job.status}, ${job.progress.verdicts.failed} failed`);
+      if (job.activity?.stalled_seconds) return badge("violated", `${job.status}, stalled`);
       return badge("unentered", job.status);
   }
 }

@@ -1,4 +1,5 @@
 // The night at a glance: how far it has come, who broke what, and every revision's verdicts.
+import { activityTable, forecast } from "./activity.js";
 import { address, jobAddress, remember } from "./address.js";
 import { answerLoader } from "./answers.js";
 import { get } from "./api.js";
@@ -20,6 +21,7 @@ export function nightView(root, filters) {
   const unsure = troubleList("To look into", "doubts", "Why");
   const errors = troubleList("Without a verdict", "errors", "Error");
   const open = troubleList("Undecided", "open", "What");
+  const underWay = jobList("Under way");
   const grid = element("div", { className: "scroll tall" });
   const pages = element("p", { className: "controls" });
   const owners = element("datalist", { id: "owners" });
@@ -40,6 +42,7 @@ export function nightView(root, filters) {
     errors.node,
     open.node,
     unsure.node,
+    underWay.node,
     element("h2", {}, "All verdicts"),
     legend(),
     grid,
@@ -74,6 +77,10 @@ export function nightView(root, filters) {
     unsure.show([...having("unsure"), ...having("warned")], (job) =>
       element("a", { href: jobAddress(job.job) }, reason(job)),
     );
+    underWay.show(
+      jobs.filter((job) => job.activity),
+      activityTable,
+    );
     const empty = filtered ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
     redraw(grid, jobs.length ? matrix(jobs) : element("p", {}, empty));
     redraw(
@@ -90,7 +97,7 @@ function lack({ status, error = "", undecided }) {
 }
 
 // Every revision is in exactly one tile.
-function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
+function progress(jobs, { nodes, lost, backlog }, hasNewer, hasOlder) {
   const standings = jobs.map(standing);
   const total = (wanted) => standings.filter((one) => one === wanted).length;
   const trouble = (wanted, label, mood) => tile(number(total(wanted)), label, total(wanted) ? mood : "");
@@ -102,6 +109,7 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
     element("h1", {}, `${number(done)} of ${number(jobs.length)} revisions done${others ? " on this page" : ""}`),
     others ? element("p", { id: "coverage" }, `The counts and lists here leave out the ${others} jobs.`) : "",
     element("progress", { max: Math.max(1, jobs.length), value: done }),
+    forecast(backlog),
     element(
       "div",
       { className: "tiles" },
@@ -117,6 +125,7 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
       ifAny("query", "from a query", ""),
       tile(number(total("running")), "running"),
       tile(number(total("queued")), "queued"),
+      backlog.stalled_jobs ? tile(number(backlog.stalled_jobs), "stalled in the cluster", "violated") : "",
       tile(
         number(nodes.length),
         lost.length ? `nodes up, ${number(lost.length)} lost` : "nodes up",
@@ -127,13 +136,21 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
 }
 
 // Lists all of some revisions, in a box that keeps its scroll position.
-function troubleList(title, className, column) {
+function jobList(title) {
   const heading = element("h2");
   const box = element("div", { className: "scroll short", tabIndex: 0 });
   const node = element("section", { hidden: true }, heading, box);
-  function show(jobs, describe) {
+  function show(jobs, tabulate) {
     node.hidden = !jobs.length;
     heading.textContent = `${title}: ${count(jobs.length, "revision")}`;
+    redraw(box, jobs.length ? tabulate(jobs) : "");
+  }
+  return { node, show };
+}
+
+function troubleList(title, className, column) {
+  const list = jobList(title);
+  function show(jobs, describe) {
     const rows = jobs.map((job) => [
       revisionHeading(job),
       element("bdi", {}, job.owner),
@@ -141,7 +158,7 @@ function troubleList(title, className, column) {
       job.against?.modules.join(", ") || job.against?.edits[0],
     ]);
     const headings = ["Revision", "Owner", column, jobs.some((job) => job.against) ? "Edited" : ""];
-    redraw(box, jobs.length ? table(className, headings, rows) : "");
+    list.show(jobs, () => table(className, headings, rows));
   }
-  return { node, show };
+  return { node: list.node, show };
 }

@@ -100,7 +100,7 @@ final class PartlyJudgedTest {
             }
 
             @Override
-            public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
+            public TaskRun start(byte[] task, CheckOptions options, String subject, List<String> claimNames) {
                 TaskRun run = start(task, options);
                 activities.add(run.progress().withClaimNames(claimNames).activity());
                 return run;

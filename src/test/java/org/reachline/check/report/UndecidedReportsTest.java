@@ -50,7 +50,7 @@ final class UndecidedReportsTest {
                         JUnitReport.toXml(List.of(JUnitReport.of(result, () -> Models.parse(HEALTHY), false))), UTF_8))
                 .contains("errors=\"1\"", "property no_time_lock in Cell");
         assertThat(Json.read(Json.write(result).getBytes(UTF_8), Result.class)).isEqualTo(result);
-        assertThat(JobOutline.of(result).undecided()).containsExactly("no_time_lock in Cell");
+        assertThat(JobOutline.of(result, null).undecided()).containsExactly("no_time_lock in Cell");
     }
 
     @Test

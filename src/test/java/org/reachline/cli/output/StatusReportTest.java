@@ -34,10 +34,10 @@ class StatusReportTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null),
+                new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null, 0),
                 Progress.NONE,
                 List.of());
-        assertThat(StatusReport.of(status, List.of()))
+        assertThat(StatusReport.of(status, List.of(), List.of()))
                 .containsPattern("b +catalog, starting")
                 .containsPattern("c +catalog, DOWN");
     }
@@ -49,10 +49,9 @@ class StatusReportTest {
     }
 
     private static String reportOf(Progress progress) {
-        ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null);
+        ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null, 0);
         return StatusReport.of(
                 new ClusterStatus(
-                        "a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()),
-                List.of());
-    }
+                        "a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()), List.of(), List.of());
+}
 }

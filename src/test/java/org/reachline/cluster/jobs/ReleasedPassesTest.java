@@ -112,12 +112,12 @@ class ReleasedPassesTest {
 
     private static Result asJudgedBy(JudgingRules rules, TestLedger ledger, JobRecord job) {
         Result stored = stored(ledger, job);
-        EndRecord end = new EndRecord(Status.COMPLETE, 0, 0, Packed.ofValue(JobOutline.of(stored)), 0, rules);
+        EndRecord end = new EndRecord(Status.COMPLETE, 0, 0, Packed.ofValue(JobOutline.of(stored, null)), 0, rules);
         OutdatedPasses outdated =
                 new OutdatedPasses(asked -> ledger.jobs.spec(asked).sources());
         Result shown = outdated.amended(job, end, Packed.ofCargo(stored)).unpack(Result.class);
         assertThat(outdated.amended(job, end).verdicts().unpack(JobOutline.class))
-                .isEqualTo(JobOutline.of(shown));
+                .isEqualTo(JobOutline.of(shown, null));
         return shown;
     }
 
@@ -139,7 +139,7 @@ class ReleasedPassesTest {
         assertThat(ExitCode.ofNewFindings(result)).as(model).isEqualTo(newOnlyExitCode);
         assertThat(result.undecidedNames()).containsExactly(undecided);
         assertThat(ledger.jobs.endings().endRecord(job).verdicts().unpack(JobOutline.class))
-                .isEqualTo(JobOutline.of(result));
+                .isEqualTo(JobOutline.of(result, null));
     }
 
     private static Result stored(TestLedger ledger, JobRecord job) {

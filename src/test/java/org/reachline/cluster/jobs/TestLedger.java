@@ -124,7 +124,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
     }
 
     void end(LedgerEntry entry, Status status, String error) {
-        jobs.abandon(entry, status, error);
+        jobs.abandon(entry, status, error, null);
         await(entry.ended());
     }
 

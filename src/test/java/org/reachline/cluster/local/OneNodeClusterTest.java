@@ -139,7 +139,7 @@ final class OneNodeClusterTest {
     void theProgressNamesThePropertyAtHand() throws InterruptedException {
         try (TwoJobs runner = runner(1)) {
             runner.tasks
-                    .start(new byte[] {0}, OPTIONS, List.of("quick", "slow"))
+                    .start(new byte[] {0}, OPTIONS, "a task", List.of("quick", "slow"))
                     .confirm();
             attempts.get(0).take().shown().set(Progress.ofStates(70, 0).withJudging(new ClaimAtHand(2, 2, null)));
             while (shown.get().states() == 0) {

@@ -69,7 +69,7 @@ class MemberNodesTest {
             ClusterStatus status = awaitStatus(
                     member, each -> each.nodes().size() == 3 && each.down().equals(List.of("c")));
 
-            assertThat(StatusReport.of(status, List.of()))
+            assertThat(StatusReport.of(status, List.of(), List.of()))
                     .containsPattern("\nc .* catalog, DOWN")
                     .doesNotContain("MOVED");
         }

@@ -84,7 +84,7 @@ class ReleasedClusterTest {
         assertThat(job.owner()).isEqualTo("ada");
         Result shown = ledger.endings().result(job).unpack(Result.class);
         assertThat(ledger.endings().endRecord(job).verdicts().unpack(JobOutline.class))
-                .isEqualTo(JobOutline.of(shown));
+                .isEqualTo(JobOutline.of(shown, null));
         ReleasedFiles.assertIsAsReleased(shown, released);
         assertThat(ModelReader.parse(ledger.spec(job).unpack().sources())
                         .model()

@@ -171,7 +171,7 @@ final class SimulatedEngine implements Engine {
     private static CompletableFuture<LeaderOrder.Reply> borrow(
             SimulatedTask task, JobSpec job, TaskRequests requests, boolean patient) {
         TaskSpec spec = TaskSpec.of(Cbor.write(task), job.options(), "", task.estimate())
-                .asked(List.of(), new TaskQuestions(task.states(), List.of()), patient);
+                .asked("a task", List.of(), new TaskQuestions(task.states(), List.of()), patient);
         return requests.ask(spec, true)
                 .thenCompose(reply -> reply.ending() instanceof TaskEnding.Overlapped(var other)
                         ? borrow(other.unpack(SimulatedTask.class), job, requests, false)
@@ -190,7 +190,7 @@ final class SimulatedEngine implements Engine {
             explored += reply.shared() ? 0 : answered.states();
         }
         // The time differs between drivers, which shows if one's result replaces another's.
-        JobWork work = new JobWork(explored, 0, 0, 0, 0, 0, 0, simulation.time.nowMillis() / 1000.0, false);
+        JobWork work = new JobWork(explored, 0, 0, 0, 0, 0, 0, simulation.time.nowMillis() / 1000.0, false, null, null);
         return new Result.Complete(
                 job.model(),
                 job.id(),

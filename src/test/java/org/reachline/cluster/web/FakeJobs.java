@@ -163,7 +163,7 @@ final class FakeJobs implements JobService {
         boolean query =
                 submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
         EndRecord end =
-                new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0, JudgingRules.CURRENT);
+                new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result, null)), 0, JudgingRules.CURRENT);
         Packed contents = submissions.containsKey(job)
                 ? PackedSources.of(submissions.get(job).sources())
                         .parts()
@@ -171,7 +171,7 @@ final class FakeJobs implements JobService {
                         .content()
                 : null;
         return new JobView(
-                        job, result.model(), owner, 0, query, contents, result.status(), Progress.NONE, end, List.of())
+                        job, result.model(), owner, 0, query, contents, result.status(), Progress.NONE, end, List.of(), null, null)
                 .summary();
     }
 
@@ -192,7 +192,7 @@ final class FakeJobs implements JobService {
                 List.of(new ClusterStatus.NodeStatus(
                         NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30, 20, true, false)),
                 List.of(new ClusterStatus.LostNode(new Peer("killed", "127.0.0.1", 7002, "rack"), 0)),
-                new ClusterStatus.Backlog(0, 0, results.size(), 0, 0, 0, null),
+                new ClusterStatus.Backlog(0, 0, results.size(), 0, 0, 0, null, 0),
                 Progress.NONE,
                 List.of()));
     }

@@ -1,0 +1,23 @@
+package org.reachline.cluster;
+
+/**
+ * What a job has taken since it was first given to a node. A task that jobs share is charged to the first of them that still waits for it.
+ *
+ * @param startedMillis a date, from the epoch
+ * @param cpuMillis the processor time of its tasks, with all work that was lost or given up. Once it has ended, also that of reading its model and joining the answers.
+ * @param savedCpuMillis what it had taken to compute all that the job has reused; 0 until it has ended
+ * @param waitingMillis for how long it needed tasks of which none had a core
+ * @param workingMillis for how long one of its tasks ran
+ * @param restarts how often a fault has ended its driver, or an attempt at one of its tasks
+ * @param longestTask the subject of the task that it has awaited longest once that had begun, or empty
+ */
+public record JobCost(long startedMillis, long cpuMillis, long savedCpuMillis, long waitingMillis, long workingMillis, int restarts, String longestTask, long longestTaskMillis) {
+    public static JobCost startedAt(long startedMillis) {
+        return new JobCost(startedMillis, 0, 0, 0, 0, 0, "", 0);
+    }
+
+    /** Adds what only the job's driver knows. */
+    public JobCost plus(long drivingCpuMillis, long savedMillis) {
+        return new JobCost(startedMillis, cpuMillis + drivingCpuMillis, savedCpuMillis + savedMillis, waitingMillis, workingMillis, restarts, longestTask, longestTaskMillis);
+    }
+}

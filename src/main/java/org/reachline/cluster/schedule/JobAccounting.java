@@ -1,0 +1,115 @@
+package org.reachline.cluster.schedule;
+
+import org.reachline.check.report.Wording;
+import java.util.Comparator;
+import com.google.common.math.LongMath;
+import org.reachline.cluster.JobActivity;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+/** Keeps the {@link JobAccount} of each job that has started, and says in words what a job waits for. */
+final class JobAccounting {
+    /** A driver's copy of the cost is at most this old, and up to date when a task ends. */
+    private static final long TELLING_MILLIS = 2_000;
+
+    /** A longer gap between two looks means that the leader stood still. */
+    private static final long LONGEST_GAP_MILLIS = 5_000;
+
+    private final Fleet fleet;
+    private final Drivers drivers;
+    private final Runs runs;
+    private final Attempts attempts;
+    private long reviewedAtMillis;
+    private long tellAtMillis;
+
+    JobAccounting(Fleet fleet, Drivers drivers, Runs runs, Attempts attempts, long nowMillis) {
+        this.fleet = fleet;
+        this.drivers = drivers;
+        this.runs = runs;
+        this.attempts = attempts;
+        reviewedAtMillis = nowMillis;
+    }
+
+    /** Takes an attempt's latest progress. */
+    void charge(Attempt attempt, long nowMillis) {
+        AwaitedTask task = attempt.run.task;
+        RunMeter.Reading reading = attempt.run.meter.read(attempt.progress, attempt.cores(), nowMillis);
+        task.payer().account.charge(reading.cpuMillis());
+        if (reading.advanced()) {
+            task.waiters.forEach(job -> job.account.noteAdvance());
+        }
+    }
+
+    /** Takes in the passing of time. */
+    void review(long nowMillis) {
+        long millis = Math.min(LONGEST_GAP_MILLIS, nowMillis - reviewedAtMillis);
+        reviewedAtMillis = nowMillis;
+        Set<ScheduledJob> working = new HashSet<>();
+        attempts.all().forEach(attempt -> working.addAll(attempt.run.task.waiters));
+        boolean hasNodes = !fleet.usable(nowMillis).isEmpty();
+        drivers.all().stream().filter(job -> job.drives > 0)
+                .forEach(job -> job.account.spend(occupationOf(job, working.contains(job)), millis, hasNodes));
+        for (Attempt attempt : attempts.all()) {
+            AwaitedTask task = attempt.run.task;
+            if (task.confirmed) {
+                task.waiters.forEach(job -> job.account.noteTask(job.subjectOf(task), nowMillis - task.begunAtMillis));
+            }
+        }
+        if (nowMillis >= tellAtMillis) {
+            tellAtMillis = nowMillis + TELLING_MILLIS;
+            working.forEach(ScheduledJob::tellCost);
+        }
+    }
+
+    JobActivity activityOf(ScheduledJob job, long nowMillis) {
+        List<AwaitedTask> needed = job.awaited.stream().filter(task -> task.confirmed).toList();
+        long searchedStates = 0;
+long savedStates = 0;
+for (AwaitedTask task : job.awaited) {
+long saved = Math.max(0, runs.savedStates(task.name()));
+savedStates = LongMath.saturatedAdd(savedStates, saved);
+searchedStates = LongMath.saturatedAdd(searchedStates, Math.max(saved, task.progress().states()));
+}
+        return new JobActivity(waitOf(job, needed, nowMillis), needed.size(), job.endedTasks, searchedStates, savedStates, job.account.stalledSeconds());
+    }
+
+    private static JobAccount.Occupation occupationOf(ScheduledJob job, boolean working) {
+        if (working) {
+            return JobAccount.Occupation.WORKING;
+        } else if (!job.awaited.isEmpty()) {
+            return JobAccount.Occupation.AWAITING_CORES;
+        }
+        return job.driver == null ? JobAccount.Occupation.AWAITING_DRIVER : JobAccount.Occupation.DRIVING;
+    }
+
+    /** Of its tasks, a job is taken to wait for the one that has had the most processor time, and that runs if any does. */
+    private String waitOf(ScheduledJob job, List<AwaitedTask> needed, long nowMillis) {
+        Run run = (needed.isEmpty() ? job.awaited : needed).stream()
+                .flatMap(task -> task.runs().stream())
+                .filter(one -> one.attempt != null || one.isDue())
+                .max(Comparator.<Run, Boolean>comparing(one -> one.attempt != null).thenComparingLong(one -> one.history.progress().cpuMillis()))
+                .orElse(null);
+        if (run == null) {
+            return job.driver == null
+                    ? "a node to read its model"
+                    : job.driver.peer().name() + (job.endedTasks == 0 ? " to read its model" : " to join its answers");
+        }
+        String subject = job.subjectOf(run.task);
+        if (run.attempt != null) {
+            return "%s, %s on %s".formatted(subject, run.attempt.progress.phase().word(), Wording.count(run.attempt.cores(), "core"));
+        }
+        return lackOf(run, nowMillis) + " " + subject;
+    }
+
+    private String lackOf(Run run, long nowMillis) {
+        List<WorkerHost> usable = fleet.usable(nowMillis);
+        if (run.retries.pausing(nowMillis)) {
+            return "another try at";
+        } else if (run.allowedAmong(usable, fleet, nowMillis).isEmpty()) {
+            return "a node that may run";
+        } else if (!run.retries.mayRetry(usable.size(), run.awaitsNodes(fleet, nowMillis), nowMillis)) {
+            return "the memory of lost nodes, for";
+        }
+        return run.hasLackedMemory() ? "memory for" : "cores for";
+    }
+}

@@ -19,7 +19,7 @@ class JobAccountingTest {
 
     @Test
     void aJobSaysWhatItWaitsForAndOneThatAwaitsItsTurnIsNotStalled() {
-        IntStream.range(0, 6).forEach(id -> submit(SimulatedTask.composition(id, 200)));
+        IntStream.range(0, 12).forEach(id -> submit(SimulatedTask.composition(id, 200)));
         cluster.time.pass(100_000);
 
         assertThat(jobs()).extracting(job -> job.activity().waitsFor()).containsOnly("a task, composing on 1 core", "cores for a task");

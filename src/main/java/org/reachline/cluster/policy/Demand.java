@@ -1,11 +1,13 @@
 package org.reachline.cluster.policy;
 
+import java.util.Collection;
 import org.reachline.model.task.Progress;
 
 /**
  * One task, running or waiting, as the allocator sees it.
  *
  * @param owner whose share it counts against
+ * @param jobs those that wait for it, told apart by their identity. With none, it is a job of its own.
  * @param needed whether some job cannot end without it; otherwise it is speculative
  * @param progress what it has done so far, the cores that it can use well in the next seconds, and its memory
  * @param leastCores the fewest cores that it may run on, apart from what its memory calls for
@@ -15,8 +17,7 @@ import org.reachline.model.task.Progress;
  * @param steadyMillis for how long it has held its present cores
  */
 public record Demand(
-        String owner,
-        boolean needed,
+        String owner, Collection<?> jobs, boolean needed,
         Outlook outlook,
         Progress progress,
         int leastCores,

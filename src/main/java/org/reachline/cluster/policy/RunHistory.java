@@ -1,5 +1,6 @@
 package org.reachline.cluster.policy;
 
+import java.util.Collection;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Progress.Phase;
@@ -149,7 +150,7 @@ public final class RunHistory {
     }
 
     /** Returns its demand for a group between these sizes, of which the least prevails. It claims no lost group that was larger. */
-    public Demand demand(String owner, boolean needed, int leastCores, int mostCores, long nowMillis) {
+    public Demand demand(String owner, Collection<?> jobs, boolean needed, int leastCores, int mostCores, long nowMillis) {
         Progress progress = known.usefulCores() <= mostCores
                 ? known
                 : new Progress(
@@ -160,9 +161,7 @@ public final class RunHistory {
                         mostCores,
                         known.memoryBytes());
         return new Demand(
-                owner,
-                needed,
-                new Outlook(expectedMillis, meter.doneMillis(), meter.speedUp(known.usefulCores())),
+                owner, jobs, needed, new Outlook(expectedMillis, meter.doneMillis(), meter.speedUp(known.usefulCores())),
                 progress,
                 leastCores,
                 heldCores,

@@ -237,15 +237,13 @@ final RunMeter meter = new RunMeter();
         String owner = task.payer().owner.name;
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
         return history.demand(
-                owner,
-                task.confirmed,
-                leastCores,
+                owner, task.waiters, task.confirmed, leastCores,
                 entitlement == Entitlement.ONE_IDLE_CORE ? 1 : Math.min(mostCores, retries.mostCores(nowMillis)),
                 nowMillis);
     }
 
     Demand demandForExactly(int cores, long nowMillis) {
-        return history.demand(task.payer().entry.job().owner(), task.confirmed, cores, cores, nowMillis);
+        return history.demand(task.payer().entry.job().owner(), task.waiters, task.confirmed, cores, cores, nowMillis);
     }
 
     /** See {@link AwaitedTask#spread}. */

@@ -9,8 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 /** Keeps the {@link JobAccount} of each job that has started, and says in words what a job waits for. */
 final class JobAccounting {
-    /** A driver's copy of the cost is at most this old, and up to date when a task ends. */
-    private static final long TELLING_MILLIS = 2_000;
+    
 
     /** A longer gap between two looks means that the leader stood still. */
     private static final long LONGEST_GAP_MILLIS = 5_000;
@@ -20,7 +19,7 @@ final class JobAccounting {
     private final Runs runs;
     private final Attempts attempts;
     private long reviewedAtMillis;
-    private long tellAtMillis;
+    
 
     JobAccounting(Fleet fleet, Drivers drivers, Runs runs, Attempts attempts, long nowMillis) {
         this.fleet = fleet;
@@ -55,10 +54,7 @@ final class JobAccounting {
                 task.waiters.forEach(job -> job.account.noteTask(job.subjectOf(task), nowMillis - task.begunAtMillis));
             }
         }
-        if (nowMillis >= tellAtMillis) {
-            tellAtMillis = nowMillis + TELLING_MILLIS;
-            working.forEach(ScheduledJob::tellCost);
-        }
+        working.stream().filter(ScheduledJob::driverLacksCost).forEach(ScheduledJob::tellCost);
     }
 
     JobActivity activityOf(ScheduledJob job, long nowMillis) {

@@ -27,7 +27,12 @@ final class ScheduledJob {
     /** Once a job's tasks under way have taken so much processor time, the deciders add only a fraction to it. */
     private static final long LONG_COUNT_MILLIS = 60_000;
 
-    final LedgerEntry entry;
+    /** Its driver lacks at most this much of its processor time, or a twentieth. */
+private static final long LEAST_TOLD_MILLIS = 1_000;
+
+private static final int TOLD_PER_UNTOLD = 20;
+
+final LedgerEntry entry;
     final JobOwner owner;
     final Set<AwaitedTask> awaited = new LinkedHashSet<>();
 
@@ -76,7 +81,8 @@ long answeredStates;
     /** The runs that its present driver has asked for. */
     private final Set<String> asked = new HashSet<>();
 
-    private long askedAtMillis;
+    private long toldCpuMillis;
+private long askedAtMillis;
     private long driverNumber;
 
     private record Names(String subject, List<String> claims) {}
@@ -143,7 +149,13 @@ tellCost();
         }
     }
 
-    void tellCost() {
+    /** Whether its driver's copy of the cost has fallen too far behind. It is also brought up to date whenever a task ends. */
+boolean driverLacksCost() {
+return account.cost().cpuMillis() - toldCpuMillis > Math.max(LEAST_TOLD_MILLIS, toldCpuMillis / TOLD_PER_UNTOLD);
+}
+
+void tellCost() {
+toldCpuMillis = account.cost().cpuMillis();
 if (driver != null) {
 driver.send(new LeaderOrder.Charged(id(), account.cost()));
 }

@@ -69,7 +69,12 @@ public final class MethodRace {
         policy = new MethodPolicy(terms.timed(), claims > 0, Optional.ofNullable(terms.forecast()));
     }
 
-    /**
+    /** Takes a forecast that has come since the race began. */
+public void expect(Forecast similar) {
+policy = new MethodPolicy(policy.timed(), policy.hasClaims(), Optional.of(similar));
+}
+
+/**
      * Takes the latest progress of both methods, some time after the last call.
      *
      * @param searchCores 0 if the search has no attempt

@@ -28,7 +28,7 @@ public final class RunHistory {
     /** A longer gap between two looks means that the observer stood still, which is not held against the task. */
     private static final long LONGEST_GAP_MILLIS = 2_000;
 
-    private final long expectedMillis;
+    private long expectedMillis;
     private final SpeedUpMeter meter = new SpeedUpMeter();
     private final TurnMeter turns = new TurnMeter();
     private Progress reported = Progress.NONE;
@@ -49,7 +49,12 @@ public final class RunHistory {
         stateSinceMillis = nowMillis;
     }
 
-    /** Notes that it holds this many cores from now on: 0 once its attempt has ended. */
+    /** Takes another forecast of its processor time. */
+public void expect(long millis) {
+expectedMillis = millis;
+}
+
+/** Notes that it holds this many cores from now on: 0 once its attempt has ended. */
     public void hold(int cores, long nowMillis) {
         if (heldCores == 0 && cores > 0) {
             turns.beginAttempt();

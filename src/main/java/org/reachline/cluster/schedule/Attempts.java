@@ -139,6 +139,7 @@ final class Attempts {
                 attempt.reviewNeighbours(nowMillis);
             }
             attempt.reviewCheckpointTime();
+runs.forecasts.noteProgress(attempt.run.task, attempt.progress.cpuMillis());
             attempt.run.noteStates(attempt.progress.states());
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {

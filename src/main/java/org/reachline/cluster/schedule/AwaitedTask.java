@@ -1,5 +1,8 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.model.task.Estimate;
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -64,8 +67,15 @@ long begunAtMillis;
 
     private boolean tracesLackRoom;
 
+/** Those of its spec, with any forecast that has come since. */
+private @Nullable RaceTerms terms;
+
+/** Stands in for a forecast until there is one. */
+private long leastMillis;
+
     AwaitedTask(TaskSpec spec, long nowMillis) {
         this.spec = spec;
+terms = spec.race();
         reviewedAtMillis = nowMillis;
         race = spec.race() == null ? null : new MethodRace(spec.race());
     }
@@ -74,7 +84,26 @@ long begunAtMillis;
         return spec.run();
     }
 
-    /** Returns the exact number of nodes that the user asked for, or 0. That number binds the count, and must cost no trace. */
+    /** Takes what a similar task has taken. */
+void expect(Forecast similar) {
+terms = requireNonNull(terms).expecting(similar);
+requireNonNull(race).expect(similar);
+leastMillis = 0;
+runs.forEach(run -> run.history.expect(run.estimate().cpuMillis()));
+}
+
+/** Takes what a similar task has had so far, by either method. */
+void expectAtLeast(long millis) {
+leastMillis = millis;
+runs.forEach(run -> run.history.expect(millis));
+}
+
+/** Returns what to expect of a composition, or else of a search. */
+Estimate estimate(boolean composed) {
+return terms == null ? spec.estimate() : terms.estimate(composed);
+}
+
+/** Returns the exact number of nodes that the user asked for, or 0. That number binds the count, and must cost no trace. */
     int spread() {
         return tracesLackRoom ? 0 : spec.options().spread();
     }
@@ -111,6 +140,7 @@ long begunAtMillis;
         Run run = find(lane);
         if (run == null) {
             run = new Run(this, lane, nowMillis);
+run.history.expect(Math.max(leastMillis, run.estimate().cpuMillis()));
             if (inheritedLoss != null) {
                 run.suspicion.blame(inheritedLoss, 0, true);
             }

@@ -177,7 +177,7 @@ final RunMeter meter = new RunMeter();
     }
 
     Estimate estimate() {
-        return task.spec.estimate(composes());
+        return task.estimate(composes());
     }
 
     boolean isDue() {

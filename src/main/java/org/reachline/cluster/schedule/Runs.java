@@ -26,6 +26,7 @@ final class Runs {
     private final JobNotes notes;
     private final KeptReplies replies;
     private final boolean local;
+final LineForecasts forecasts = new LineForecasts();
     private final Map<String, AwaitedTask> byName = new LinkedHashMap<>();
     private final Set<AwaitedTask> awake = new LinkedHashSet<>();
     private final Map<String, NodeLoss> inheritedLosses = new HashMap<>();
@@ -97,6 +98,7 @@ task.begunAtMillis = task.begun ? task.begunAtMillis : nowMillis;
             Run first = created.run(spec.firstRole().lane(), nowMillis);
             checkpoints.newest(spec.run()).ifPresent(mark -> first.inherit(mark, nowMillis));
             awake.add(created);
+forecasts.add(created);
             return created;
         });
         task.waiters.add(job);
@@ -145,7 +147,10 @@ long savedStates(String run) {
      */
     void finish(AwaitedTask task, ScheduledJob payer, TaskEnding ending) {
         ScheduledJob credited = task.waiters.contains(payer) ? payer : task.payer();
-        boolean needsNote = !local && !Planner.mayShareResults(task.spec.options());
+        if (ending instanceof TaskEnding.Answered answered && answered.took() != null) {
+forecasts.noteAnswer(task, answered.took());
+}
+boolean needsNote = !local && !Planner.mayShareResults(task.spec.options());
         boolean claimed = false;
         for (ScheduledJob job : task.waiters) {
             job.awaited.remove(task);
@@ -178,6 +183,7 @@ job.account.noteAdvance();
 
     private void unlist(AwaitedTask task) {
         byName.remove(task.name());
+forecasts.remove(task);
         awake.remove(task);
     }
 

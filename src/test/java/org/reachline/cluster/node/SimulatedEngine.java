@@ -148,7 +148,7 @@ final class SimulatedEngine implements Engine {
             TaskSpec spec = simulation.racing
                             && task.composeMillis() > 0
                             && job.options().reuse()
-                    ? plain.raced(new RaceTerms(false, 3, null))
+                    ? plain.raced(new RaceTerms(false, 3, null, simulation.line))
                     : plain;
             CompletableFuture<LeaderOrder.Reply> reply =
                     simulation.borrowing ? borrow(task, job, requests, true) : requests.ask(spec, task.entered());

@@ -76,7 +76,10 @@ final class Simulation {
     /** Whether either method may answer a task that has a time to compose. Otherwise it composes first and searches then. */
     boolean racing;
 
-    /** Whether a task that only composes stands for the deciders, which use all their cores on the first node. */
+    /** The production line of all tasks that race, or 0 if that is not known. */
+long line;
+
+/** Whether a task that only composes stands for the deciders, which use all their cores on the first node. */
     boolean deciding;
 
     /** How every composition of a race ends at once, unless it is null. */

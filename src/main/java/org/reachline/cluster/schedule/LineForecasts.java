@@ -1,0 +1,72 @@
+package org.reachline.cluster.schedule;
+
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
+/**
+ * Lets the tasks that were asked for without a forecast learn from the others of their production line. In a night on an empty store
+ * all are asked for before any has ended, so the history of tasks comes too late for them.
+ *
+ * <p>Without this each would seem short, and share a core with another. And each would try both methods.
+ */
+final class LineForecasts {
+    /** A quicker task has nothing to teach: the others are taken to be as quick anyway. */
+    private static final long LEAST_TELLING_MILLIS = 1_000;
+
+    private static final class Line {
+        final Set<AwaitedTask> tasks = new LinkedHashSet<>();
+
+        /** About the most processor time that one of them has had. */
+        long longestMillis;
+    }
+
+    private final Map<Long, Line> lines = new HashMap<>();
+
+    void add(AwaitedTask task) {
+        RaceTerms terms = task.spec.race();
+        if (terms != null && terms.forecast() == null && terms.line() != 0) {
+            Line line = lines.computeIfAbsent(terms.line(), _ -> new Line());
+            line.tasks.add(task);
+            warn(task, line.longestMillis);
+        }
+    }
+
+    void remove(AwaitedTask task) {
+        lines.computeIfPresent(lineOf(task), (_, line) -> {
+            line.tasks.remove(task);
+            return line.tasks.isEmpty() ? null : line;
+        });
+    }
+
+    /** Takes the processor time that a task has had so far. Those that have not begun are expected to need as much. */
+    void noteProgress(AwaitedTask task, long cpuMillis) {
+        Line line = lines.get(lineOf(task));
+        if (line != null && cpuMillis > Math.max(LEAST_TELLING_MILLIS, 2 * line.longestMillis)) {
+            line.longestMillis = cpuMillis;
+            line.tasks.forEach(other -> warn(other, cpuMillis));
+        }
+    }
+
+    /** Takes what a task took, as the forecast of the others. */
+    void noteAnswer(AwaitedTask task, Forecast took) {
+        Line line = took.cpuMillis() < LEAST_TELLING_MILLIS ? null : lines.remove(lineOf(task));
+        if (line != null) {
+            line.tasks.forEach(other -> other.expect(took));
+        }
+    }
+
+    /** A task under a time limit may go on seeming short, since half a core serves it better than a wait. */
+    private static void warn(AwaitedTask task, long millis) {
+        if (!task.begun && task.spec.options().timeLimitMillis() == 0) {
+            task.expectAtLeast(millis);
+        }
+    }
+
+    private static long lineOf(AwaitedTask task) {
+        RaceTerms terms = task.spec.race();
+        return terms == null ? 0 : terms.line();
+    }
+}

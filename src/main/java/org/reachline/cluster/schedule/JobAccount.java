@@ -4,7 +4,7 @@ import org.reachline.cluster.JobCost;
 /**
  * What a job has cost, and for how long it has got no further. Nothing is decided by it.
  *
- * <p>The job's driver keeps a copy of the cost, so that outlasts the loss of either the leader or the driver.
+ * <p>The job's driver keeps a copy of the cost, so most of that outlasts the loss of either the leader or the driver.
  */
 final class JobAccount {
     /** A repair or the reading of a model may take a good part of this. */
@@ -26,7 +26,8 @@ final class JobAccount {
     private int restarts;
     private String longestTask;
     private long longestTaskMillis;
-    private long idleMillis;
+    private long inheritedMillis;
+private long idleMillis;
 
     /** Whether a fault has struck since it last advanced. It then waits for more than its turn. */
     private boolean setBack;
@@ -50,7 +51,13 @@ final class JobAccount {
         cpuMillis += millis;
     }
 
-    void spend(Occupation occupation, long millis, boolean clusterHasNodes) {
+    /** Notes the time that an attempt had had under an earlier leader, of which the driver may have been told none or all. */
+void inherit(long millis) {
+inheritedMillis += millis;
+cpuMillis = Math.max(cpuMillis, inheritedMillis);
+}
+
+void spend(Occupation occupation, long millis, boolean clusterHasNodes) {
         waitingMillis += occupation == Occupation.AWAITING_CORES ? millis : 0;
         workingMillis += occupation == Occupation.WORKING ? millis : 0;
         boolean awaitsItsTurn = (occupation == Occupation.AWAITING_CORES || occupation == Occupation.AWAITING_DRIVER) && !setBack && clusterHasNodes;

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import com.google.common.math.LongMath;
 import org.reachline.cluster.JobActivity;
 import java.util.List;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 /** Keeps the {@link JobAccount} of each job that has started, and says in words what a job waits for. */
 final class JobAccounting {
@@ -34,7 +34,10 @@ final class JobAccounting {
         AwaitedTask task = attempt.run.task;
         RunMeter.Reading reading = attempt.run.meter.read(attempt.progress, attempt.cores(), nowMillis);
         task.payer().account.charge(reading.cpuMillis());
-        if (reading.advanced()) {
+        if (attempt.unheard) {
+task.payer().account.inherit(attempt.progress.cpuMillis());
+}
+if (reading.advanced()) {
             task.waiters.forEach(job -> job.account.noteAdvance());
         }
     }
@@ -43,7 +46,7 @@ final class JobAccounting {
     void review(long nowMillis) {
         long millis = Math.min(LONGEST_GAP_MILLIS, nowMillis - reviewedAtMillis);
         reviewedAtMillis = nowMillis;
-        Set<ScheduledJob> working = new HashSet<>();
+        Set<ScheduledJob> working = new LinkedHashSet<>();
         attempts.all().forEach(attempt -> working.addAll(attempt.run.task.waiters));
         boolean hasNodes = !fleet.usable(nowMillis).isEmpty();
         drivers.all().stream().filter(job -> job.drives > 0)

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.model.task.CheckOptions;
 import static java.util.Objects.requireNonNull;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.JobCost;
@@ -149,9 +150,14 @@ tellCost();
         }
     }
 
-    /** Whether its driver's copy of the cost has fallen too far behind. It is also brought up to date whenever a task ends. */
+    /**
+ * Whether its driver's copy of the cost has fallen too far behind. That is brought up to date whenever a task ends, which is
+ * enough unless the job may end before its tasks do.
+ */
 boolean driverLacksCost() {
-return account.cost().cpuMillis() - toldCpuMillis > Math.max(LEAST_TOLD_MILLIS, toldCpuMillis / TOLD_PER_UNTOLD);
+CheckOptions options = entry.job().options();
+boolean mayEndFirst = options.timeLimitMillis() > 0 || options.failFast() || awaited.stream().anyMatch(task -> task.spec.decides());
+return mayEndFirst && account.cost().cpuMillis() - toldCpuMillis > Math.max(LEAST_TOLD_MILLIS, toldCpuMillis / TOLD_PER_UNTOLD);
 }
 
 void tellCost() {

@@ -174,8 +174,8 @@ accounting = new JobAccounting(fleet, drivers, runs, attempts, now());
                 .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> {
                     attempt.progress = progress;
                     attempt.searched = progress.phase() == Progress.Phase.SEARCHING ? progress : attempt.searched;
-                    attempt.unheard = false;
-accounting.charge(attempt, now());
+                    accounting.charge(attempt, now());
+attempt.unheard = false;
                 }));
         reports.forEach(report -> handle(host, report));
     }

@@ -20,10 +20,10 @@ class SimulatedNightTest {
     @CsvSource({
         "WARM, 400, 1, 2.6",
         "COLD, 400, 1, 2.7",
-        "HEAVY, 400, 1, 3.3",
+        "HEAVY, 400, 1, 3.2",
         "GIANT, 400, 1, 2.2",
         "TRANSFER, 400, 1, 2.3",
-        "PALLETS, 400, 1, 2.0",
+        "PALLETS, 400, 1, 1.9",
         "WIDE_PALLETS, 400, 1, 3.5",
         "WARM, 100, 1, 2.8",
         "WARM, 25, 1, 1.6",

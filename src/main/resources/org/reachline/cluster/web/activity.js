@@ -12,7 +12,9 @@ export function forecast({ seconds_left, cores_wanted }) {
 // The stalled jobs come first, and then the costliest.
 export function activityTable(jobs) {
   const rows = jobs
-    .toSorted((a, b) => b.activity.stalled_seconds - a.activity.stalled_seconds || b.cost.cpu_millis - a.cost.cpu_millis)
+    .toSorted(
+      (a, b) => b.activity.stalled_seconds - a.activity.stalled_seconds || b.cost.cpu_millis - a.cost.cpu_millis,
+    )
     .map((job) => [
       revisionHeading(job),
       [stallBadge(job), " ", element("bdi", {}, job.activity.waits_for)],

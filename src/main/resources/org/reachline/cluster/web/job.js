@@ -73,7 +73,13 @@ export function jobView(root, job, choice) {
             `, ${date(listed.submitted_millis)}`,
           )
         : "",
-      element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result), cpuTime(listed)),
+      element(
+        "p",
+        { className: "quiet", id: "status" },
+        `Job ${job}: ${result.status}`,
+        totals(result),
+        cpuTime(listed),
+      ),
       asksQuery ? query(listed.questions?.query ?? "", result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
       result.left_out ? element("p", { id: "partial" }, element("strong", {}, ONLY_A_PART)) : "",

@@ -1,10 +1,10 @@
 package org.reachline.check;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.task.Work;
 
 /**
@@ -26,9 +26,9 @@ public record JobWork(
         double savedCpuSeconds,
         double seconds,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean graphMissing,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double cpuSeconds,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long startedMillis) {
-public static JobWork of(Work work, Duration elapsed) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double cpuSeconds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long startedMillis) {
+    public static JobWork of(Work work, Duration elapsed) {
         return new JobWork(
                 work.exploredStates(),
                 work.componentsBuilt(),
@@ -37,7 +37,10 @@ public static JobWork of(Work work, Duration elapsed) {
                 work.resumedStates(),
                 work.bytesSent(),
                 work.savedMillis() / 1000.0,
-                elapsed.toMillis() / 1000.0, false, null, null);
+                elapsed.toMillis() / 1000.0,
+                false,
+                null,
+                null);
     }
 
     JobWork withoutGraph() {
@@ -46,11 +49,11 @@ public static JobWork of(Work work, Duration elapsed) {
 
     public JobWork after(Duration elapsed) {
         return with(elapsed.toMillis() / 1000.0, graphMissing, cpuSeconds, startedMillis);
-}
+    }
 
-JobWork costing(long cpuMillis, long started) {
-return with(seconds, graphMissing, cpuMillis / 1000.0, started);
-}
+    JobWork costing(long cpuMillis, long started) {
+        return with(seconds, graphMissing, cpuMillis / 1000.0, started);
+    }
 
     private JobWork with(double otherSeconds, boolean lacksGraph, @Nullable Double cpu, @Nullable Long started) {
         return new JobWork(
@@ -61,6 +64,9 @@ return with(seconds, graphMissing, cpuMillis / 1000.0, started);
                 resumedStates,
                 bytesSent,
                 savedCpuSeconds,
-                otherSeconds, lacksGraph, cpu, started);
+                otherSeconds,
+                lacksGraph,
+                cpu,
+                started);
     }
 }

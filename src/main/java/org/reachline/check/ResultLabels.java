@@ -1,9 +1,9 @@
 package org.reachline.check;
 
-import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.reachline.model.LeftOut;
 
 /** Marks a result with the {@code --set} and {@code --only} under which it holds, and with what it has cost. */
@@ -11,15 +11,15 @@ public final class ResultLabels {
     private ResultLabels() {}
 
     public static Result withConstants(Result result, Map<String, Integer> values) {
-return with(result, values, UnaryOperator.identity());
-}
+        return with(result, values, UnaryOperator.identity());
+    }
 
-/** Leaves a result that has no {@link JobWork} as it is. */
-public static Result withCost(Result result, long cpuMillis, long startedMillis) {
-return with(result, result.constants(), work -> work.costing(cpuMillis, startedMillis));
-}
+    /** Leaves a result that has no {@link JobWork} as it is. */
+    public static Result withCost(Result result, long cpuMillis, long startedMillis) {
+        return with(result, result.constants(), work -> work.costing(cpuMillis, startedMillis));
+    }
 
-private static Result with(Result result, Map<String, Integer> values, UnaryOperator<JobWork> work) {
+    private static Result with(Result result, Map<String, Integer> values, UnaryOperator<JobWork> work) {
         return switch (result) {
             case Result.Complete it ->
                 new Result.Complete(
@@ -32,7 +32,9 @@ private static Result with(Result result, Map<String, Integer> values, UnaryOper
                         it.properties(),
                         it.undecided(),
                         it.warnings(),
-                        work.apply(it.work()), it.against(), values,
+                        work.apply(it.work()),
+                        it.against(),
+                        values,
                         it.leftOut());
             case Result.Decided it ->
                 new Result.Decided(
@@ -44,10 +46,14 @@ private static Result with(Result result, Map<String, Integer> values, UnaryOper
                         it.undecided(),
                         it.warnings(),
                         it.unjudgedWarnings(),
-                        work.apply(it.work()), it.error(), it.against(), values,
+                        work.apply(it.work()),
+                        it.error(),
+                        it.against(),
+                        values,
                         it.leftOut());
             case Result.Stopped it ->
-                new Result.Stopped(it.model(), it.job(), it.counterexample(), work.apply(it.work()), it.against(), values);
+                new Result.Stopped(
+                        it.model(), it.job(), it.counterexample(), work.apply(it.work()), it.against(), values);
             case Result.Unanswered it ->
                 new Result.Unanswered(
                         it.model(), it.job(), it.status(), it.error(), it.counterexamples(), it.against(), values);

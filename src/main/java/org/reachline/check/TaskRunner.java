@@ -14,13 +14,13 @@ import org.reachline.model.task.Witness;
 @FunctionalInterface
 public interface TaskRunner {
     /** The subject of a task that has none of its own. */
-String FURTHER_QUESTION = "a further question";
+    String FURTHER_QUESTION = "a further question";
 
-/** Starts on a task, given by its canonical bytes. The run is speculative until it is confirmed. */
+    /** Starts on a task, given by its canonical bytes. The run is speculative until it is confirmed. */
     TaskRun start(byte[] task, CheckOptions options);
 
     /** Does the same, and gives the names of the task and of its claims to whoever else shows its progress. */
-default TaskRun start(byte[] task, CheckOptions options, String subject, List<String> claimNames) {
+    default TaskRun start(byte[] task, CheckOptions options, String subject, List<String> claimNames) {
         return start(task, options);
     }
 

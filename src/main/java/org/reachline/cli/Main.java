@@ -45,7 +45,7 @@ public final class Main {
             SubmitCommand.class,
             ResultCommand.class,
             StatusCommand.class,
-ReportCommand.class,
+            ReportCommand.class,
             CancelCommand.class,
             QueryCommand.class,
             SimulateCommand.class,

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.platform.concurrent.CpuMeter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -13,6 +12,7 @@ import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.Outcome;
+import org.reachline.platform.concurrent.CpuMeter;
 import org.reachline.platform.store.Cbor;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +46,7 @@ final class Preloading {
         var _ = System.getLogger("");
         var _ = LoggerFactory.getILoggerFactory();
         var _ = Machine.memoryBytes();
-var _ = new CpuMeter();
+        var _ = new CpuMeter();
     }
 
     private static void readSample() {

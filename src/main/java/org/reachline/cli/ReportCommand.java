@@ -1,27 +1,32 @@
 package org.reachline.cli;
 
-import org.reachline.cli.exit.ExitCode;
-import org.reachline.check.report.Json;
-import org.reachline.cli.output.NightText;
-import org.reachline.cli.output.NightReport;
-import org.reachline.cluster.JobSummary;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.web.ClusterClient;
-import static com.google.common.base.Preconditions.checkArgument;
-import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.report.Json;
+import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Model.CommandSpec;
+import org.reachline.cli.output.NightReport;
+import org.reachline.cli.output.NightText;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.web.ClusterClient;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import picocli.CommandLine.Command;
-@Command(name = "report", description = "Explain a night: its critical path, its processor time by owner and by line, and what reuse saved.")
+
+@Command(
+        name = "report",
+        description =
+                "Explain a night: its critical path, its processor time by owner and by line, and what reuse saved.")
 final class ReportCommand implements Callable<Integer> {
     private static final Duration DAY = Duration.ofDays(1);
 
@@ -31,7 +36,11 @@ final class ReportCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
-    @Option(names = "--jobs", paramLabel = "N", description = "Only so many of the newest jobs. Without this or --since: those of the 24 hours up to the newest.")
+    @Option(
+            names = "--jobs",
+            paramLabel = "N",
+            description =
+                    "Only so many of the newest jobs. Without this or --since: those of the 24 hours up to the newest.")
     private @Nullable Integer jobLimit;
 
     @Mixin
@@ -46,7 +55,11 @@ final class ReportCommand implements Callable<Integer> {
         try (ClusterClient client = connection.open()) {
             JobQuery query = selection.query(Objects.requireNonNullElse(jobLimit, Integer.MAX_VALUE));
             if (jobLimit == null && query.sinceMillis() == null) {
-                query = client.jobs(selection.query(1)).stream().findFirst().map(newest -> newest.submittedMillis() - DAY.toMillis()).map(query::since).orElse(query);
+                query = client.jobs(selection.query(1)).stream()
+                        .findFirst()
+                        .map(newest -> newest.submittedMillis() - DAY.toMillis())
+                        .map(query::since)
+                        .orElse(query);
             }
             List<JobSummary> jobs = client.jobs(query);
             checkArgument(!jobs.isEmpty(), "no job matches");

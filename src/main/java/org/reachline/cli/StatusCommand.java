@@ -1,15 +1,15 @@
 package org.reachline.cli;
 
-import static java.util.Objects.requireNonNull;
-import java.util.Comparator;
-import org.reachline.check.Status;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.reachline.check.Status;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Printable;
 import org.reachline.cli.exit.ExitCode;
@@ -59,16 +59,24 @@ final class StatusCommand implements Callable<Integer> {
                             json
                                     ? Json.write(new Overview(status, jobs))
                                     : Printable.lines(StatusReport.of(status, jobs, underWay(client))));
-}
-return ExitCode.CLEAN;
-}
+        }
+        return ExitCode.CLEAN;
+    }
 
-/** A night's slowest jobs are seldom among its newest, so these are chosen from all that are selected: the stalled, and then the costliest. */
-private List<JobSummary> underWay(ClusterClient client) {
-return selection.query(jobLimit == 0 ? 0 : Integer.MAX_VALUE).narrowedTo(Set.of(Status.QUEUED, Status.RUNNING)).map(client::jobs).orElse(List.of()).stream()
-.filter(job -> job.activity() != null)
-.sorted(Comparator.<JobSummary>comparingLong(job -> requireNonNull(job.activity()).stalledSeconds()).thenComparingLong(job -> requireNonNull(job.cost()).cpuMillis()).reversed())
-.limit(jobLimit)
-.toList();
-}
+    /** A night's slowest jobs are seldom among its newest, so these are chosen from all that are selected: the stalled, and then the costliest. */
+    private List<JobSummary> underWay(ClusterClient client) {
+        return selection
+                .query(jobLimit == 0 ? 0 : Integer.MAX_VALUE)
+                .narrowedTo(Set.of(Status.QUEUED, Status.RUNNING))
+                .map(client::jobs)
+                .orElse(List.of())
+                .stream()
+                .filter(job -> job.activity() != null)
+                .sorted(Comparator.<JobSummary>comparingLong(
+                                job -> requireNonNull(job.activity()).stalledSeconds())
+                        .thenComparingLong(job -> requireNonNull(job.cost()).cpuMillis())
+                        .reversed())
+                .limit(jobLimit)
+                .toList();
+    }
 }

@@ -1,17 +1,17 @@
 package org.reachline.cli;
 
-import org.reachline.check.report.Wording;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
+import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.checking.Variant;
@@ -36,12 +36,12 @@ import picocli.CommandLine.Spec;
 @Command(name = "submit", description = "Submit models to a cluster, and print each job's id once the job is durable.")
 final class SubmitCommand implements Callable<Integer> {
     /** To read models with so many elements in all takes about a second. A whole night would take ten times as long as to submit it. */
-private static final long MOST_READ_ELEMENTS = 1_000_000;
+    private static final long MOST_READ_ELEMENTS = 1_000_000;
 
-private final AtomicLong readElements = new AtomicLong();
-private final AtomicInteger unreadModels = new AtomicInteger();
+    private final AtomicLong readElements = new AtomicLong();
+    private final AtomicInteger unreadModels = new AtomicInteger();
 
-@Spec
+    @Spec
     private CommandSpec spec;
 
     @Mixin
@@ -71,9 +71,12 @@ private final AtomicInteger unreadModels = new AtomicInteger();
                 exitCode = Math.max(exitCode, print(receipt.join()));
             }
             if (unreadModels.get() > 0) {
-spec.commandLine().getErr().println("reachline: %s submitted without a look for mistakes; 'result' will tell of any".formatted(Wording.count(unreadModels.get(), "model")));
-}
-return exitCode;
+                spec.commandLine()
+                        .getErr()
+                        .println("reachline: %s submitted without a look for mistakes; 'result' will tell of any"
+                                .formatted(Wording.count(unreadModels.get(), "model")));
+            }
+            return exitCode;
         }
     }
 
@@ -101,14 +104,14 @@ return exitCode;
     }
 
     /** Nobody waits for the result, so a mistake is also told now, in as many models as are quick to read. */
-private Result receipt(String model, Submitter.Submitted submitted) {
-try {
-if (readElements.get() < MOST_READ_ELEMENTS) {
-new JobBudget().run(() -> read(submitted));
-} else {
-unreadModels.incrementAndGet();
-}
-} catch (ModelException mistake) {
+    private Result receipt(String model, Submitter.Submitted submitted) {
+        try {
+            if (readElements.get() < MOST_READ_ELEMENTS) {
+                new JobBudget().run(() -> read(submitted));
+            } else {
+                unreadModels.incrementAndGet();
+            }
+        } catch (ModelException mistake) {
             return CommandFailures.asResult(model, submitted.job(), mistake);
         } catch (NoVerdictException | OutOfMemoryError | StackOverflowError _) {
             // This machine is too small to read the model. The job exists, and its result will tell.
@@ -116,11 +119,11 @@ unreadModels.incrementAndGet();
         return new Result.Pending(model, submitted.job(), Status.QUEUED, Progress.NONE);
     }
 
-private void read(Submitter.Submitted submitted) {
-try {
-var _ = ModelReader.parse(submitted.sources().unpack());
-} finally {
-readElements.addAndGet(JobBudget.spentSoFar());
-}
-}
+    private void read(Submitter.Submitted submitted) {
+        try {
+            var _ = ModelReader.parse(submitted.sources().unpack());
+        } finally {
+            readElements.addAndGet(JobBudget.spentSoFar());
+        }
+    }
 }

@@ -64,7 +64,7 @@ public record ClusterStatus(
      *
      * @param coresWanted how many cores all that work could use now
      * @param secondsLeft an estimate of the time until the last job ends, or null if there is none
- * @param stalledJobs those that have {@link JobActivity#stalledSeconds stopped advancing}
+     * @param stalledJobs those that have {@link JobActivity#stalledSeconds stopped advancing}
      */
     public record Backlog(
             int queuedJobs,
@@ -74,5 +74,8 @@ public record ClusterStatus(
             int runningTasks,
             int coresWanted,
 
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long secondsLeft, int stalledJobs) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long secondsLeft,
+
+            int stalledJobs) {}
 }

@@ -9,4 +9,10 @@ package org.reachline.cluster;
  * @param savedStates how many of those are in checkpoints
  * @param stalledSeconds for how long it has got no further than it had been before; 0 unless that is a minute or more. To wait its turn does not count.
  */
-public record JobActivity(String waitsFor, int openTasks, int answeredTasks, long searchedStates, long savedStates, long stalledSeconds) {}
+public record JobActivity(
+        String waitsFor,
+        int openTasks,
+        int answeredTasks,
+        long searchedStates,
+        long savedStates,
+        long stalledSeconds) {}

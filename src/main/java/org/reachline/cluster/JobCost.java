@@ -11,13 +11,29 @@ package org.reachline.cluster;
  * @param restarts how often a fault has ended its driver, or an attempt at one of its tasks
  * @param longestTask the subject of the task that it has awaited longest once that had begun, or empty
  */
-public record JobCost(long startedMillis, long cpuMillis, long savedCpuMillis, long waitingMillis, long workingMillis, int restarts, String longestTask, long longestTaskMillis) {
+public record JobCost(
+        long startedMillis,
+        long cpuMillis,
+        long savedCpuMillis,
+        long waitingMillis,
+        long workingMillis,
+        int restarts,
+        String longestTask,
+        long longestTaskMillis) {
     public static JobCost startedAt(long startedMillis) {
         return new JobCost(startedMillis, 0, 0, 0, 0, 0, "", 0);
     }
 
     /** Adds what only the job's driver knows. */
     public JobCost plus(long drivingCpuMillis, long savedMillis) {
-        return new JobCost(startedMillis, cpuMillis + drivingCpuMillis, savedCpuMillis + savedMillis, waitingMillis, workingMillis, restarts, longestTask, longestTaskMillis);
+        return new JobCost(
+                startedMillis,
+                cpuMillis + drivingCpuMillis,
+                savedCpuMillis + savedMillis,
+                waitingMillis,
+                workingMillis,
+                restarts,
+                longestTask,
+                longestTaskMillis);
     }
 }

@@ -57,16 +57,18 @@ public record JobQuery(
     }
 
     /** Returns the query for those of its jobs that have one of some statuses, unless it selects none of them. */
-public Optional<JobQuery> narrowedTo(Set<Status> wanted) {
-Set<Status> common = Set.copyOf(Sets.filter(wanted, this::admits));
-return common.isEmpty() ? Optional.empty() : Optional.of(new JobQuery(owner, common, sinceMillis, untilMillis, after, limit, search));
-}
+    public Optional<JobQuery> narrowedTo(Set<Status> wanted) {
+        Set<Status> common = Set.copyOf(Sets.filter(wanted, this::admits));
+        return common.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new JobQuery(owner, common, sinceMillis, untilMillis, after, limit, search));
+    }
 
-public JobQuery since(long millis) {
-return new JobQuery(owner, statuses, millis, untilMillis, after, limit, search);
-}
+    public JobQuery since(long millis) {
+        return new JobQuery(owner, statuses, millis, untilMillis, after, limit, search);
+    }
 
-/** Returns the query for what a page has left out, if it has left out any job within the limit. */
+    /** Returns the query for what a page has left out, if it has left out any job within the limit. */
     public Optional<JobQuery> rest(JobPage page) {
         int left = limit - page.jobs().size();
         return page.next() == null || left <= 0

@@ -42,8 +42,8 @@ public record JobSummary(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RevisionComparison against,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OtherEnding> otherEndings,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobCost cost,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobActivity activity) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobCost cost,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobActivity activity) {
     public JobSummary {
         undecided = Objects.requireNonNullElse(undecided, List.of());
         otherEndings = Objects.requireNonNullElse(otherEndings, List.of());

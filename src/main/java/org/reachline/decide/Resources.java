@@ -1,9 +1,9 @@
 package org.reachline.decide;
 
-import org.reachline.platform.concurrent.CpuMeter;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.reachline.platform.concurrent.CpuMeter;
 import org.reachline.platform.concurrent.Parallel;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
@@ -19,9 +19,9 @@ import org.reachline.platform.store.Store;
  * @param meter is charged with the work of {@link #map}
  */
 public record Resources(IntSupplier cores, MemoryAccount memory, Store store, CpuMeter meter) {
-public Resources(IntSupplier cores, MemoryAccount memory, Store store) {
-this(cores, memory, store, new CpuMeter());
-}
+    public Resources(IntSupplier cores, MemoryAccount memory, Store store) {
+        this(cores, memory, store, new CpuMeter());
+    }
 
     /** Returns some threads and memory, without a store. */
     public static Resources of(int threads, long memoryBytes) {

@@ -158,7 +158,12 @@ final class JobTakingNode implements ClusterEnvironment, AutoCloseable {
                 .findFirst()
                 .ifPresent(entry -> {
                     String job = entry.job().id();
-                    term.jobs().abandon(entry, serial % 2 == 0 ? Status.FAILED : Status.CANCELLED, "ending " + serial, null);
+                    term.jobs()
+                            .abandon(
+                                    entry,
+                                    serial % 2 == 0 ? Status.FAILED : Status.CANCELLED,
+                                    "ending " + serial,
+                                    null);
                     var _ = entry.ended()
                             .thenRun(() -> clients.acknowledged.add(JobFacts.ofEnding(
                                     job, term.lead().get("end/" + job).orElseThrow())));

@@ -67,7 +67,10 @@ class CheckCommandTest {
                         "components_reused",
                         "configurations_reused",
                         "resumed_states",
-                        "bytes_sent", "cpu_seconds", "started_millis", "seconds");
+                        "bytes_sent",
+                        "cpu_seconds",
+                        "started_millis",
+                        "seconds");
     }
 
     @Test

@@ -1,35 +1,37 @@
 package org.reachline.cli;
 
-import java.time.Duration;
-import java.util.Collections;
-import java.util.stream.Stream;
-import org.reachline.check.Result;
-import org.reachline.check.Status;
-import org.reachline.cluster.ForbiddenException;
-import org.reachline.cluster.web.ClusterClient;
-import org.reachline.check.report.Json;
-import org.reachline.cli.output.NightReport;
-import org.reachline.check.JobWork;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.reachline.cluster.web.ApiServer;
-import java.util.List;
-import org.reachline.cluster.ClusterFile;
-import org.reachline.testing.ReservedPorts;
-import org.reachline.platform.transport.Peer;
-import org.reachline.cluster.node.NodeConfig;
-import org.reachline.cluster.node.Node;
-import com.google.common.io.Closer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.JobWork;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.report.Json;
+import org.reachline.cli.output.NightReport;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.ForbiddenException;
+import org.reachline.cluster.node.Node;
+import org.reachline.cluster.node.NodeConfig;
+import org.reachline.cluster.web.ApiServer;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.ReservedPorts;
+
 /** What an operator does around a night, on a cluster of a member and a worker. */
 @Timeout(300)
 class NightCommandsTest {
@@ -50,7 +52,8 @@ class NightCommandsTest {
         cluster.write(file);
         Node.formCatalog(cluster, folder.resolve(member.name()));
         Node node = start(cluster, member);
-        ApiServer server = new ApiServer(node.jobs(), cluster.credentials(), new InetSocketAddress(member.host(), ClusterFile.apiPort(member)));
+        ApiServer server = new ApiServer(
+                node.jobs(), cluster.credentials(), new InetSocketAddress(member.host(), ClusterFile.apiPort(member)));
         parts.register(server::close);
         worker = start(cluster, new Peer("worker", "127.0.0.1", ReservedPorts.take(2), "there"));
         while (!run("status").expect(0).out().contains("worker")) {
@@ -88,7 +91,10 @@ class NightCommandsTest {
         CommandRun.of("cluster", "drain", "worker", "wroker", "--cluster", file).expect(2);
         assertThat(run("status").out()).doesNotContain("draining");
 
-        assertThat(CommandRun.of("cluster", "drain", "worker", "--cluster", file).expect(0).out()).contains("worker is empty");
+        assertThat(CommandRun.of("cluster", "drain", "worker", "--cluster", file)
+                        .expect(0)
+                        .out())
+                .contains("worker is empty");
         assertThat(run("status").out()).containsPattern("worker .* draining");
         worker.close();
 
@@ -98,9 +104,15 @@ class NightCommandsTest {
     @Test
     void aLargeSubmissionTellsOfAnEarlyMistakeAndSaysHowManyModelsItHasNotRead() throws IOException {
         Path broken = Files.writeString(folder.resolve("broken.tnces"), "configuration C { instance m : Missing }");
-        Path wide = Files.writeString(folder.resolve("wide.tnces"), "module M { place a = 1  transition t : a -> a }\nconfiguration C { instance m[k in 1..5000] : M }\n");
+        Path wide = Files.writeString(
+                folder.resolve("wide.tnces"),
+                "module M { place a = 1  transition t : a -> a }\nconfiguration C { instance m[k in 1..5000] : M }\n");
 
-        CommandRun submitted = run("submit", Stream.concat(Stream.of(broken), Collections.nCopies(200, wide).stream()).toArray()).expect(2);
+        CommandRun submitted = run(
+                        "submit",
+                        Stream.concat(Stream.of(broken), Collections.nCopies(200, wide).stream())
+                                .toArray())
+                .expect(2);
 
         assertThat(submitted.out().lines()).hasSize(201);
         assertThat(submitted.err()).contains("Missing", "models submitted without a look for mistakes");
@@ -111,12 +123,14 @@ class NightCommandsTest {
     }
 
     private Node start(ClusterFile cluster, Peer self) throws IOException {
-        Node node = Node.start(new NodeConfig(cluster, self, self.host(), folder.resolve(self.name()), 1, 256 << 20, Duration.ofDays(1)));
+        Node node = Node.start(new NodeConfig(
+                cluster, self, self.host(), folder.resolve(self.name()), 1, 256 << 20, Duration.ofDays(1)));
         parts.register(node::close);
         return node;
     }
 
     private CommandRun run(String command, Object... arguments) {
-        return CommandRun.of(Stream.concat(Stream.of(command, "--cluster", file), Stream.of(arguments)).toArray());
+        return CommandRun.of(Stream.concat(Stream.of(command, "--cluster", file), Stream.of(arguments))
+                .toArray());
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.check.deciding;
 
-import org.reachline.platform.concurrent.CpuMeter;
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +21,7 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Resources;
 import org.reachline.explore.Assignment;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.CpuMeter;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
@@ -56,8 +55,6 @@ final class DecidingRun implements TaskRun {
 
     /** Whether no decider was cut short by a limit or a defect. Only the deciding thread uses it. */
     private boolean whole = true;
-
-    
 
     private Optional<Answer> interim = Optional.empty();
 
@@ -137,8 +134,6 @@ final class DecidingRun implements TaskRun {
     public void resize(List<Assignment.Member> members) {
         cores = Math.max(1, members.getFirst().threads());
     }
-
-    
 
     @Override
     public synchronized Optional<Answer> interim() {

@@ -93,7 +93,7 @@ final class FollowUps {
                     question.part().canonical().bytes(),
                     options.withMaxStates(question.mostStates().applyAsLong(options.maxStates())),
                     TaskRunner.FURTHER_QUESTION,
-question.claimNames());
+                    question.claimNames());
             underWay.put(run, waiting.remove());
             run.confirm();
             var _ = run.answer()

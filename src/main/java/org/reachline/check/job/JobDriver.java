@@ -534,7 +534,9 @@ final class JobDriver implements Job {
                                 judged, index -> parsed.properties().get(index).title()));
         TaskRun run = runner.start(
                 part.canonical().bytes(),
-                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options, subjectOf(part), claimNames);
+                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,
+                subjectOf(part),
+                claimNames);
         underWay.add(part, run);
         var _ = run.answer()
                 .whenComplete((answer, failure) -> step(() -> {
@@ -557,10 +559,10 @@ final class JobDriver implements Job {
     }
 
     private String describe(ModelPart part, Throwable failure) {
-return subjectOf(part) + ": " + part.canonical().restoreNames(Failures.describe(failure));
-}
+        return subjectOf(part) + ": " + part.canonical().restoreNames(Failures.describe(failure));
+    }
 
-private String subjectOf(ModelPart part) {
+    private String subjectOf(ModelPart part) {
         List<String> names = part.configurations().stream()
                 .map(index -> parsed.model().configurations().get(index).name())
                 .toList();

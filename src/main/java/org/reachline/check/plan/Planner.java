@@ -161,7 +161,8 @@ public final class Planner implements AutoCloseable {
         RaceTerms terms = new RaceTerms(
                 profile.clockRange() > 0,
                 profile.claims(),
-                history.forecast(profile).orElse(null), profile.line(task.length));
+                history.forecast(profile).orElse(null),
+                profile.line(task.length));
         return Optional.of(new PlannedRace(terms, took -> history.record(profile, took)));
     }
 

@@ -11,13 +11,13 @@ import org.reachline.model.task.Estimate;
  * @param line is the same for most revisions of a production line, and seldom for others; 0 if it is not known
  */
 public record RaceTerms(boolean timed, int claims, @Nullable Forecast forecast, long line) {
-public RaceTerms(boolean timed, int claims, @Nullable Forecast forecast) {
-this(timed, claims, forecast, 0);
-}
+    public RaceTerms(boolean timed, int claims, @Nullable Forecast forecast) {
+        this(timed, claims, forecast, 0);
+    }
 
-public RaceTerms expecting(Forecast similar) {
-return new RaceTerms(timed, claims, similar, line);
-}
+    public RaceTerms expecting(Forecast similar) {
+        return new RaceTerms(timed, claims, similar, line);
+    }
 
     /** Returns what to expect of one method. Only the one that answered the similar task is known. */
     public Estimate estimate(boolean composed) {

@@ -58,11 +58,11 @@ record TaskProfile(long outline, long clockRange, List<Integer> parts, int claim
     }
 
     /** Returns a hash of the outline, and of the orders of magnitude of the clocks and of the task's bytes. */
-long line(int taskBytes) {
-return Hashes.of(outline, Hashes.of(Long.highestOneBit(clockRange), Integer.highestOneBit(taskBytes)));
-}
+    long line(int taskBytes) {
+        return Hashes.of(outline, Hashes.of(Long.highestOneBit(clockRange), Integer.highestOneBit(taskBytes)));
+    }
 
-/** Adds how much their numbers of claims differ, which can change the cost tenfold, and the better method. Ten times as many add 0.2. */
+    /** Adds how much their numbers of claims differ, which can change the cost tenfold, and the better method. Ten times as many add 0.2. */
     double costDistanceTo(TaskProfile other) {
         return distanceTo(other) + Math.abs(Math.log10((claims + 1.0) / (other.claims + 1.0))) / 5;
     }

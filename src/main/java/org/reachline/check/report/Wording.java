@@ -1,8 +1,8 @@
 package org.reachline.check.report;
 
-import java.time.Duration;
 import com.google.common.base.Joiner;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -32,15 +32,17 @@ public final class Wording {
     }
 
     /** Returns, for example, "4.2 s", "3 min 5 s" or "2 h 10 min". */
-public static String duration(long millis) {
-Duration time = Duration.ofMillis(Math.max(0, millis));
-if (time.toHours() > 0) {
-return number(time.toHours()) + " h " + time.toMinutesPart() + " min";
-}
-return time.toMinutes() > 0 ? time.toMinutes() + " min " + time.toSecondsPart() + " s" : String.format(Locale.ROOT, "%.1f s", time.toMillis() / 1000.0);
-}
+    public static String duration(long millis) {
+        Duration time = Duration.ofMillis(Math.max(0, millis));
+        if (time.toHours() > 0) {
+            return number(time.toHours()) + " h " + time.toMinutesPart() + " min";
+        }
+        return time.toMinutes() > 0
+                ? time.toMinutes() + " min " + time.toSecondsPart() + " s"
+                : String.format(Locale.ROOT, "%.1f s", time.toMillis() / 1000.0);
+    }
 
-/** Returns, for example, "1 state" or "1,024 states". */
+    /** Returns, for example, "1 state" or "1,024 states". */
     public static String count(Number value, String noun) {
         String digits = number(value);
         return digits + " " + noun + (digits.equals("1") ? "" : "s");

@@ -1,16 +1,17 @@
 package org.reachline.cli.output;
 
 import com.google.common.base.Strings;
-import java.util.ArrayList;
-import com.google.common.collect.Sets;
-import java.util.Optional;
-import com.google.common.collect.Lists;
-import java.util.Comparator;
-import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.ListMultimap;
-import org.reachline.cluster.JobSummary;
+import com.google.common.collect.Lists;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.reachline.cluster.JobSummary;
+
 /**
  * Tells which jobs check revisions of one production line, which no submission says. They are those whose main files have one name, and
  * that have most of their configurations' names in common. A job without verdicts goes with the model whose path begins most like its own.
@@ -23,15 +24,24 @@ final class ProductionLines {
 
     /** Returns the jobs of each line. */
     static List<List<JobSummary>> of(List<JobSummary> jobs) {
-        ListMultimap<String, Line> byFile = MultimapBuilder.linkedHashKeys().arrayListValues().build();
-        for (JobSummary job : jobs.stream().sorted(Comparator.comparing(one -> one.verdicts().isEmpty())).toList()) {
+        ListMultimap<String, Line> byFile =
+                MultimapBuilder.linkedHashKeys().arrayListValues().build();
+        for (JobSummary job : jobs.stream()
+                .sorted(Comparator.comparing(one -> one.verdicts().isEmpty()))
+                .toList()) {
             String file = job.model().substring(job.model().lastIndexOf('/') + 1);
             Set<String> names = Set.copyOf(Lists.transform(job.verdicts(), JobSummary.Verdict::name));
             List<Line> lines = byFile.get(file);
             Optional<Line> line = names.isEmpty()
                     ? lines.stream().max(Comparator.comparingInt(one -> commonStart(job, one.jobs())))
-                    : lines.stream().filter(one -> 2 * Sets.intersection(names, one.configurations()).size() > Sets.union(names, one.configurations()).size()).findFirst();
-            line.ifPresentOrElse(one -> one.jobs().add(job), () -> lines.add(new Line(names, new ArrayList<>(List.of(job)))));
+                    : lines.stream()
+                            .filter(one -> 2
+                                            * Sets.intersection(names, one.configurations())
+                                                    .size()
+                                    > Sets.union(names, one.configurations()).size())
+                            .findFirst();
+            line.ifPresentOrElse(
+                    one -> one.jobs().add(job), () -> lines.add(new Line(names, new ArrayList<>(List.of(job)))));
         }
         return byFile.values().stream().map(Line::jobs).toList();
     }
@@ -43,10 +53,18 @@ final class ProductionLines {
             return paths.getFirst();
         }
         String start = paths.stream().reduce(Strings::commonPrefix).orElseThrow();
-        return start + "*" + paths.stream().map(path -> path.substring(start.length())).reduce(Strings::commonSuffix).orElseThrow();
+        return start + "*"
+                + paths.stream()
+                        .map(path -> path.substring(start.length()))
+                        .reduce(Strings::commonSuffix)
+                        .orElseThrow();
     }
 
     private static int commonStart(JobSummary job, List<JobSummary> others) {
-        return others.stream().mapToInt(other -> Strings.commonPrefix(job.model(), other.model()).length()).max().orElse(0);
+        return others.stream()
+                .mapToInt(other ->
+                        Strings.commonPrefix(job.model(), other.model()).length())
+                .max()
+                .orElse(0);
     }
 }

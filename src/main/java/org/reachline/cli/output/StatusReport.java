@@ -1,8 +1,7 @@
 package org.reachline.cli.output;
 
 import static java.util.Objects.requireNonNull;
-import org.reachline.cluster.JobCost;
-import org.reachline.cluster.JobActivity;
+
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -21,6 +20,8 @@ import org.reachline.check.report.TextTable;
 import org.reachline.check.report.VerdictText;
 import org.reachline.check.report.Wording;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobActivity;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.JobSummary;
 import org.reachline.model.language.Questions;
 import org.reachline.model.task.OwnerTime;
@@ -35,11 +36,16 @@ public final class StatusReport {
     private StatusReport() {}
 
     /** The jobs {@code underWay} may include some of the newest. */
-public static String of(ClusterStatus status, List<JobSummary> jobs, List<JobSummary> underWay) {
+    public static String of(ClusterStatus status, List<JobSummary> jobs, List<JobSummary> underWay) {
         List<String> lines = new ArrayList<>(nodes(status));
         ClusterStatus.Backlog backlog = status.backlog();
         lines.add("");
-        lines.add("Jobs:  %s running, %s queued, %s ended%s".formatted(backlog.runningJobs(), backlog.queuedJobs(), backlog.endedJobs(), backlog.stalledJobs() > 0 ? "; " + backlog.stalledJobs() + " STALLED" : ""));
+        lines.add("Jobs:  %s running, %s queued, %s ended%s"
+                .formatted(
+                        backlog.runningJobs(),
+                        backlog.queuedJobs(),
+                        backlog.endedJobs(),
+                        backlog.stalledJobs() > 0 ? "; " + backlog.stalledJobs() + " STALLED" : ""));
         lines.add("Tasks: %s running, %s queued; %s stored, frontier %s"
                 .formatted(
                         backlog.runningTasks(),
@@ -50,19 +56,22 @@ public static String of(ClusterStatus status, List<JobSummary> jobs, List<JobSum
             lines.add("Cores: the work could use " + Wording.number(backlog.coresWanted()));
         }
         Long secondsLeft = backlog.secondsLeft();
-if (secondsLeft != null) {
-lines.add("End:   in about %s, at %s".formatted(Wording.duration(1_000 * secondsLeft), date(System.currentTimeMillis() + 1_000 * secondsLeft)));
-}
-OwnerTime time = status.progress().time();
+        if (secondsLeft != null) {
+            lines.add("End:   in about %s, at %s"
+                    .formatted(
+                            Wording.duration(1_000 * secondsLeft),
+                            date(System.currentTimeMillis() + 1_000 * secondsLeft)));
+        }
+        OwnerTime time = status.progress().time();
         if (time.totalMillis() > 0) {
             lines.add("Time:  " + shares(time));
         }
         status.leftovers().forEach(leftover -> lines.add(leftover(leftover)));
         if (!underWay.isEmpty()) {
-lines.add("");
-lines.addAll(activities(underWay));
-}
-if (!jobs.isEmpty()) {
+            lines.add("");
+            lines.addAll(activities(underWay));
+        }
+        if (!jobs.isEmpty()) {
             lines.add("");
             lines.addAll(jobs(jobs));
         }
@@ -157,23 +166,33 @@ if (!jobs.isEmpty()) {
     }
 
     static String date(long millis) {
-return DATE.format(SystemZone.toLocal(Instant.ofEpochMilli(millis)));
-}
+        return DATE.format(SystemZone.toLocal(Instant.ofEpochMilli(millis)));
+    }
 
-private static List<String> activities(List<JobSummary> jobs) {
-TextTable table = new TextTable("Under way", "Model", ">Processor time", ">Restarts", ">Tasks done", ">States saved", "Waits for");
-for (JobSummary job : jobs) {
-JobActivity activity = requireNonNull(job.activity());
-JobCost cost = requireNonNull(job.cost());
-table.add(job.job(), job.model() + settings(job), Wording.duration(cost.cpuMillis()), Wording.number(cost.restarts()),
-activity.answeredTasks() + " of " + (activity.answeredTasks() + activity.openTasks()),
-activity.searchedStates() > 0 ? (long) (100.0 * activity.savedStates() / activity.searchedStates()) + "%" : "-",
-activity.waitsFor() + (activity.stalledSeconds() > 0 ? "; STALLED for " + Wording.duration(1_000 * activity.stalledSeconds()) : ""));
-}
-return table.lines();
-}
+    private static List<String> activities(List<JobSummary> jobs) {
+        TextTable table = new TextTable(
+                "Under way", "Model", ">Processor time", ">Restarts", ">Tasks done", ">States saved", "Waits for");
+        for (JobSummary job : jobs) {
+            JobActivity activity = requireNonNull(job.activity());
+            JobCost cost = requireNonNull(job.cost());
+            table.add(
+                    job.job(),
+                    job.model() + settings(job),
+                    Wording.duration(cost.cpuMillis()),
+                    Wording.number(cost.restarts()),
+                    activity.answeredTasks() + " of " + (activity.answeredTasks() + activity.openTasks()),
+                    activity.searchedStates() > 0
+                            ? (long) (100.0 * activity.savedStates() / activity.searchedStates()) + "%"
+                            : "-",
+                    activity.waitsFor()
+                            + (activity.stalledSeconds() > 0
+                                    ? "; STALLED for " + Wording.duration(1_000 * activity.stalledSeconds())
+                                    : ""));
+        }
+        return table.lines();
+    }
 
-private static String settings(JobSummary job) {
+    private static String settings(JobSummary job) {
         Questions asked = asked(job);
         return Stream.concat(
                         asked.constants().entrySet().stream()

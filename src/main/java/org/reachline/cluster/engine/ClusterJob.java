@@ -56,7 +56,8 @@ final class ClusterJob {
         this.spent = spent;
         this.runner = runner;
         steps = new OverdueSteps(
-                runner.metering(threads.apply(ending::completeExceptionally)), runner.metering(whenOverdue.apply(ending::completeExceptionally)));
+                runner.metering(threads.apply(ending::completeExceptionally)),
+                runner.metering(whenOverdue.apply(ending::completeExceptionally)));
         sources = Suppliers.memoize(() -> {
             Sources unpacked = spec.unpack().sources();
             constants = unpacked.asked().constants();
@@ -109,7 +110,8 @@ final class ClusterJob {
                                 throw Failures.cancelled();
                             }
                             String cause = Failures.describe(failure);
-                            throw new UncomparedException(cause, runner.endingOf(RevisionComparer.uncompared(own, cause)));
+                            throw new UncomparedException(
+                                    cause, runner.endingOf(RevisionComparer.uncompared(own, cause)));
                         });
     }
 

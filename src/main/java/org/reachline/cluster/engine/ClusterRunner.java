@@ -1,10 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.model.language.diagnostic.Excerpts;
-import org.reachline.cluster.protocol.JobEnding;
-import org.reachline.check.ResultLabels;
-import org.reachline.cluster.JobCost;
-import org.reachline.platform.concurrent.CpuMeter;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -21,6 +16,7 @@ import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Result;
+import org.reachline.check.ResultLabels;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.deciding.ModelBytes;
@@ -30,6 +26,8 @@ import org.reachline.check.plan.PlannedRace;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.RunRequest;
 import org.reachline.check.plan.UndecidedOldModels;
+import org.reachline.cluster.JobCost;
+import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -38,11 +36,13 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.concurrent.CpuMeter;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
@@ -58,13 +58,13 @@ public final class ClusterRunner implements TaskRunner {
 
     private static final int LONGEST_SUBJECT = 80;
 
-private final String job;
+    private final String job;
     private final Engine.TaskRequests requests;
     private final OpenRequests open;
     private final Planner planner;
     private final Executor lookups;
     private final GraphRetries graphRetries;
-private final CpuMeter meter = new CpuMeter();
+    private final CpuMeter meter = new CpuMeter();
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
 
     /** The runs that are under way, or that a full heap has ended. */
@@ -95,28 +95,29 @@ private final CpuMeter meter = new CpuMeter();
         open = new OpenRequests(requests);
         this.planner = planner;
         this.lookups = meter.metering(lookups);
-}
+    }
 
-/** Returns an executor whose steps count towards the job's processor time. */
-public Executor metering(Executor steps) {
-return meter.metering(steps);
-}
+    /** Returns an executor whose steps count towards the job's processor time. */
+    public Executor metering(Executor steps) {
+        return meter.metering(steps);
+    }
 
-/** Returns the job's result with its start and its processor time. */
-public Result withCost(Result result) {
-JobCost cost = costOf(result);
-return ResultLabels.withCost(result, cost.cpuMillis(), cost.startedMillis());
-}
+    /** Returns the job's result with its start and its processor time. */
+    public Result withCost(Result result) {
+        JobCost cost = costOf(result);
+        return ResultLabels.withCost(result, cost.cpuMillis(), cost.startedMillis());
+    }
 
-JobEnding endingOf(Result result) {
-JobCost cost = costOf(result);
-return JobEnding.of(ResultLabels.withCost(result, cost.cpuMillis(), cost.startedMillis()), cost);
-}
+    JobEnding endingOf(Result result) {
+        JobCost cost = costOf(result);
+        return JobEnding.of(ResultLabels.withCost(result, cost.cpuMillis(), cost.startedMillis()), cost);
+    }
 
-private JobCost costOf(Result result) {
-double savedSeconds = result instanceof Result.Judged judged ? judged.work().savedCpuSeconds() : 0;
-return requests.cost().plus(meter.millis(), Math.round(1_000 * savedSeconds));
-}
+    private JobCost costOf(Result result) {
+        double savedSeconds =
+                result instanceof Result.Judged judged ? judged.work().savedCpuSeconds() : 0;
+        return requests.cost().plus(meter.millis(), Math.round(1_000 * savedSeconds));
+    }
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options) {
@@ -302,14 +303,14 @@ return requests.cost().plus(meter.millis(), Math.round(1_000 * savedSeconds));
 
     private final class RemoteRun extends RequestedRun {
         private final Scoped origin;
-private final String subject;
+        private final String subject;
 
         /** The answer of a run that kept no graph. It stands, whatever becomes of the run that is to keep one. */
         private volatile Optional<Answer> withoutGraph = Optional.empty();
 
         RemoteRun(Scoped origin, String subject) {
-super(requests, open);
-this.subject = subject;
+            super(requests, open);
+            this.subject = subject;
             this.origin = origin;
         }
 

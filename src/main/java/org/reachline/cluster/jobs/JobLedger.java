@@ -1,7 +1,5 @@
 package org.reachline.cluster.jobs;
 
-import org.jspecify.annotations.Nullable;
-import org.reachline.cluster.JobCost;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.cluster.jobs.JobKeys.END;
 import static org.reachline.cluster.jobs.JobKeys.JOB;
@@ -20,10 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.protocol.ClusterEnvironment;

@@ -54,7 +54,8 @@ final class OutdatedPasses {
                 outline.findings(),
                 concat(outline.undecided(), added),
                 amended(outline.against(), end, added),
-                outline.error(), outline.cost())));
+                outline.error(),
+                outline.cost())));
     }
 
     Packed amended(JobRecord job, EndRecord end, Packed result) {

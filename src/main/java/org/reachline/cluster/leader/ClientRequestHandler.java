@@ -158,7 +158,10 @@ public final class ClientRequestHandler {
                         "job %s belongs to %s, and a token of %s cannot cancel it".formatted(job, owner, holder));
             }
             ledger.abandon(
-                    entry, Status.CANCELLED, "cancelled by " + Objects.requireNonNullElse(holder, "the operator"), scheduler.cost(job).orElse(null));
+                    entry,
+                    Status.CANCELLED,
+                    "cancelled by " + Objects.requireNonNullElse(holder, "the operator"),
+                    scheduler.cost(job).orElse(null));
             return entry.ended().thenApply(_ -> result(entry));
         });
     }
@@ -297,7 +300,10 @@ public final class ClientRequestHandler {
                 progress.orElse(Progress.NONE),
                 end,
                 ledger.endings().otherEndRecords(job).stream()
-                        .map(other -> new JobSummary.OtherEnding(other.status(), other.endedMillis())).toList(), scheduler.cost(job.id()).orElse(null), scheduler.activity(job.id()).orElse(null));
+                        .map(other -> new JobSummary.OtherEnding(other.status(), other.endedMillis()))
+                        .toList(),
+                scheduler.cost(job.id()).orElse(null),
+                scheduler.activity(job.id()).orElse(null));
     }
 
     private <T> CompletableFuture<T> confirmed(Supplier<T> read) {

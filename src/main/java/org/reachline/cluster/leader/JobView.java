@@ -1,11 +1,11 @@
 package org.reachline.cluster.leader;
 
-import org.reachline.cluster.JobActivity;
-import org.reachline.cluster.JobCost;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
+import org.reachline.cluster.JobActivity;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.cluster.protocol.JobOutline;
@@ -30,8 +30,8 @@ public record JobView(
         Progress progress,
         @Nullable EndRecord end,
         List<JobSummary.OtherEnding> otherEndings,
-@Nullable JobCost costSoFar,
-@Nullable JobActivity activity) {
+        @Nullable JobCost costSoFar,
+        @Nullable JobActivity activity) {
     private static final int FIXED_BYTES = 400;
     private static final int MOST_BYTES_A_CHARACTER = 3;
 
@@ -59,6 +59,9 @@ public record JobView(
                         ? List.of(Undecided.OF_QUERY)
                         : outline.undecided(),
                 outline.against(),
-                outline.error(), otherEndings, end == null ? costSoFar : outline.cost(), activity);
+                outline.error(),
+                otherEndings,
+                end == null ? costSoFar : outline.cost(),
+                activity);
     }
 }

@@ -73,8 +73,11 @@ final class Metrics {
                 "cores.wanted",
                 "Cores that the present work could use",
                 () -> scheduler.backlog().coresWanted());
-        gauge("jobs.stalled", "Jobs that have got no further for a minute", () -> scheduler.backlog().stalledJobs());
-gauge("nodes", "Nodes that the leader hears", () -> scheduler.nodes().size());
+        gauge(
+                "jobs.stalled",
+                "Jobs that have got no further for a minute",
+                () -> scheduler.backlog().stalledJobs());
+        gauge("nodes", "Nodes that the leader hears", () -> scheduler.nodes().size());
         gauge("nodes.slow", "Nodes that are too slow to be given work", sum(node -> node.slow() ? 1 : 0));
         gauge("threads", "Threads of all nodes", sum(NodeStatus::threads));
         gauge("threads.busy", "Threads that have a task", sum(NodeStatus::busyThreads));

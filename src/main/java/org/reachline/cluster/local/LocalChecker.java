@@ -1,6 +1,5 @@
 package org.reachline.cluster.local;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.TaskSpaces;
@@ -61,11 +61,26 @@ public final class LocalChecker implements AutoCloseable {
     private int openJobs;
 
     /** Its {@code costing} adds the cost to the job's result, once the job has been opened. */
-private record Check(String id, CheckOptions options, LocalJob job, AtomicReference<Progress> shown, AtomicReference<UnaryOperator<Result>> costing, CompletableFuture<Result> result) implements Job {
-Check(String id, CheckOptions options, LocalJob job) {
-this(id, options, job, new AtomicReference<>(Progress.NONE), new AtomicReference<>(UnaryOperator.identity()), new CompletableFuture<>());
-var _ = job.result().thenAccept(last -> result.complete(requireNonNull(costing.get()).apply(last)));
-}
+    private record Check(
+            String id,
+            CheckOptions options,
+            LocalJob job,
+            AtomicReference<Progress> shown,
+            AtomicReference<UnaryOperator<Result>> costing,
+            CompletableFuture<Result> result)
+            implements Job {
+        Check(String id, CheckOptions options, LocalJob job) {
+            this(
+                    id,
+                    options,
+                    job,
+                    new AtomicReference<>(Progress.NONE),
+                    new AtomicReference<>(UnaryOperator.identity()),
+                    new CompletableFuture<>());
+            var _ = job.result()
+                    .thenAccept(last ->
+                            result.complete(requireNonNull(costing.get()).apply(last)));
+        }
 
         @Override
         public Progress progress() {
@@ -108,8 +123,7 @@ var _ = job.result().thenAccept(last -> result.complete(requireNonNull(costing.g
     /** The same for a model that has already waited for a while, and has spent a part of its time limit. */
     public Job check(String name, Duration age, Duration spent, Supplier<ParsedModel> model, CheckOptions options) {
         String id = "local-" + submitted.incrementAndGet();
-        Check check = new Check(
-                id, options, new LocalJob(name, id, age, spent, model, options));
+        Check check = new Check(id, options, new LocalJob(name, id, age, spent, model, options));
         unfinished.add(check);
         var _ = check.result().thenRun(() -> unfinished.remove(check));
         cluster.execute(() -> {
@@ -153,8 +167,8 @@ var _ = job.result().thenAccept(last -> result.complete(requireNonNull(costing.g
                 requests -> {
                     job.showVerdictsTo(requests::show);
                     ClusterRunner runner = new ClusterRunner(check.id(), requests, planner, Runnable::run);
-check.costing().set(runner::withCost);
-job.begin(runner, runner.metering(drivers.forNextJob(job::fail)));
+                    check.costing().set(runner::withCost);
+                    job.begin(runner, runner.metering(drivers.forNextJob(job::fail)));
                 },
                 check.shown()::set);
         var _ = job.result()

@@ -177,8 +177,8 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
 
     private void flush() {
         flushQueued = false;
-// An attempt's last progress has the rest of its processor time.
-exchange(reports.stream().anyMatch(Report.AttemptEnded.class::isInstance) ? work.progress() : Map.of());
+        // An attempt's last progress has the rest of its processor time.
+        exchange(reports.stream().anyMatch(Report.AttemptEnded.class::isInstance) ? work.progress() : Map.of());
         if (!scheduler.dispatch()) {
             flushAfter(1);
         }

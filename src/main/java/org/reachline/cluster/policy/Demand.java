@@ -17,7 +17,9 @@ import org.reachline.model.task.Progress;
  * @param steadyMillis for how long it has held its present cores
  */
 public record Demand(
-        String owner, Collection<?> jobs, boolean needed,
+        String owner,
+        Collection<?> jobs,
+        boolean needed,
         Outlook outlook,
         Progress progress,
         int leastCores,

@@ -1,14 +1,13 @@
 package org.reachline.cluster.policy;
 
-import com.google.common.collect.Comparators;
-import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+
 /**
  * The order of waiting tasks. An engineer waits for a whole job, so the job with the least work left to start goes first, with its longest
  * task first. A job counts as longer for each other that its owner runs or has ahead of it, and as shorter the longer it has waited. So owners take
@@ -34,7 +33,7 @@ final class FairOrder {
         boolean running;
     }
 
-    private final Map<Object, JobLoad> loads = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, JobLoad> loads = new IdentityHashMap<>();
 
     private FairOrder() {}
 
@@ -80,7 +79,8 @@ final class FairOrder {
     private JobLoad lightestOf(Collection<?> jobs) {
         JobLoad lightest = loadOf(jobs.iterator().next());
         for (Object job : jobs) {
-            lightest = Comparators.min(lightest, loadOf(job), LIGHTEST_FIRST);
+            JobLoad load = loadOf(job);
+            lightest = load.weight < lightest.weight ? load : lightest;
         }
         return lightest;
     }

@@ -70,11 +70,11 @@ public final class MethodRace {
     }
 
     /** Takes a forecast that has come since the race began. */
-public void expect(Forecast similar) {
-policy = new MethodPolicy(policy.timed(), policy.hasClaims(), Optional.of(similar));
-}
+    public void expect(Forecast similar) {
+        policy = new MethodPolicy(policy.timed(), policy.hasClaims(), Optional.of(similar));
+    }
 
-/**
+    /**
      * Takes the latest progress of both methods, some time after the last call.
      *
      * @param searchCores 0 if the search has no attempt

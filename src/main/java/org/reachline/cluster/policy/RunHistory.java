@@ -50,11 +50,11 @@ public final class RunHistory {
     }
 
     /** Takes another forecast of its processor time. */
-public void expect(long millis) {
-expectedMillis = millis;
-}
+    public void expect(long millis) {
+        expectedMillis = millis;
+    }
 
-/** Notes that it holds this many cores from now on: 0 once its attempt has ended. */
+    /** Notes that it holds this many cores from now on: 0 once its attempt has ended. */
     public void hold(int cores, long nowMillis) {
         if (heldCores == 0 && cores > 0) {
             turns.beginAttempt();
@@ -155,7 +155,8 @@ expectedMillis = millis;
     }
 
     /** Returns its demand for a group between these sizes, of which the least prevails. It claims no lost group that was larger. */
-    public Demand demand(String owner, Collection<?> jobs, boolean needed, int leastCores, int mostCores, long nowMillis) {
+    public Demand demand(
+            String owner, Collection<?> jobs, boolean needed, int leastCores, int mostCores, long nowMillis) {
         Progress progress = known.usefulCores() <= mostCores
                 ? known
                 : new Progress(
@@ -166,7 +167,10 @@ expectedMillis = millis;
                         mostCores,
                         known.memoryBytes());
         return new Demand(
-                owner, jobs, needed, new Outlook(expectedMillis, meter.doneMillis(), meter.speedUp(known.usefulCores())),
+                owner,
+                jobs,
+                needed,
+                new Outlook(expectedMillis, meter.doneMillis(), meter.speedUp(known.usefulCores())),
                 progress,
                 leastCores,
                 heldCores,

@@ -1,11 +1,11 @@
 package org.reachline.cluster.protocol;
 
-import org.jspecify.annotations.Nullable;
-import org.reachline.cluster.JobCost;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
+import org.reachline.cluster.JobCost;
 
 /**
  * How a job ended.
@@ -16,19 +16,21 @@ import org.reachline.check.Status;
 public record JobEnding(Status status, Packed verdicts, Packed result) {
     /** Packs a result. One that is too large to store loses its longest traces, and fails only if it is so without any. */
     public static JobEnding of(Result result) {
-return of(result, null);
-}
+        return of(result, null);
+    }
 
-/** Does the same, and has the list of jobs show a cost. */
-public static JobEnding of(Result result, @Nullable JobCost cost) {
-JobEnding ending = new JobEnding(result.status(), Packed.ofValue(JobOutline.of(result, cost)), Packed.ofCargo(result));
+    /** Does the same, and has the list of jobs show a cost. */
+    public static JobEnding of(Result result, @Nullable JobCost cost) {
+        JobEnding ending =
+                new JobEnding(result.status(), Packed.ofValue(JobOutline.of(result, cost)), Packed.ofCargo(result));
         if (ending.size() > SessionMessage.MAX_CARGO_BYTES) {
             String error = "the result is too large for the cluster to store; check this model on one machine";
             return LongTraces.fewer(result)
                     .map(shorter -> of(shorter, cost))
                     .orElseGet(() -> unanswered(
                             new Result.Unanswered(result.model(), result.job(), Status.FAILED, error),
-                            result.against() != null, cost));
+                            result.against() != null,
+                            cost));
         }
         return ending;
     }
@@ -39,8 +41,9 @@ JobEnding ending = new JobEnding(result.status(), Packed.ofValue(JobOutline.of(r
                 compared
                         ? RevisionComparison.unfinished(List.of(), result.error())
                                 .addedTo(result)
-                        : result, cost);
-}
+                        : result,
+                cost);
+    }
 
     public int size() {
         return verdicts.size() + result.size();

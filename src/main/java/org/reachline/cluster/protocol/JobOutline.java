@@ -1,6 +1,5 @@
 package org.reachline.cluster.protocol;
 
-import org.reachline.cluster.JobCost;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.math.BigInteger;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.JobSummary;
 import org.reachline.model.language.diagnostic.Excerpts;
 
@@ -20,7 +20,7 @@ public record JobOutline(
         List<String> undecided,
         @Nullable RevisionComparison against,
         @Nullable String error,
-@Nullable JobCost cost) {
+        @Nullable JobCost cost) {
     public static final JobOutline NONE = ofVerdicts(List.of());
 
     private static final int LONGEST_ERROR = 300;
@@ -53,13 +53,16 @@ public record JobOutline(
                     result.against(),
                     result instanceof Result.Decided decided && decided.error() != null
                             ? Excerpts.of(decided.error(), LONGEST_ERROR)
-                            : null, cost);
-}
+                            : null,
+                    cost);
+        }
         String error = result instanceof Result.Unanswered none ? Excerpts.of(none.error(), LONGEST_ERROR) : null;
         return new JobOutline(
                 List.of(),
                 Findings.of(result).stream().map(Finding::name).toList(),
                 List.of(),
-                result.against(), error, cost);
+                result.against(),
+                error,
+                cost);
     }
 }

@@ -1,8 +1,8 @@
 package org.reachline.cluster.protocol;
 
-import org.reachline.cluster.JobCost;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.reachline.cluster.JobCost;
 import org.reachline.explore.Assignment;
 import org.reachline.platform.transport.Peer;
 
@@ -48,9 +48,9 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** What a job has cost so far. Its driver puts that into the result, and tells it to the next leader. */
-record Charged(String job, JobCost cost) implements OnWork {}
+    record Charged(String job, JobCost cost) implements OnWork {}
 
-/** Stop this driver, and forget it. */
+    /** Stop this driver, and forget it. */
     record DropJob(DriverId driver) implements OnWork {}
 
     /** Report this driver as failed unless it is still there. */

@@ -1,9 +1,9 @@
 package org.reachline.cluster.protocol;
 
-import org.reachline.cluster.JobCost;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.JobCost;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.transport.Peer;
 
@@ -50,9 +50,9 @@ public sealed interface Report extends SessionMessage {
     }
 
     /** An earlier leader has said that a job had cost this. */
-record RecallCost(DriverId driver, JobCost cost) implements OfJob {}
+    record RecallCost(DriverId driver, JobCost cost) implements OfJob {}
 
-/** A job cannot end without this answer. */
+    /** A job cannot end without this answer. */
     record Confirm(DriverId driver, String run) implements OfJob {}
 
     /** A job no longer needs this answer. */

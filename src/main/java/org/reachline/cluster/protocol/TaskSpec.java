@@ -27,7 +27,9 @@ public record TaskSpec(
         CheckOptions options,
         Estimate estimate,
         @Nullable RaceTerms race,
-        String subject, List<String> claimNames, TaskQuestions questions,
+        String subject,
+        List<String> claimNames,
+        TaskQuestions questions,
         boolean patient,
         boolean decides) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
@@ -50,7 +52,12 @@ public record TaskSpec(
                 local ? Packed.holding(task) : Packed.of(task),
                 options,
                 estimate,
-                null, "a task", List.of(), TaskQuestions.NONE, false, false);
+                null,
+                "a task",
+                List.of(),
+                TaskQuestions.NONE,
+                false,
+                false);
     }
 
     /** Returns the task of the deciders. No limit on a count bears on it. */
@@ -59,7 +66,17 @@ public record TaskSpec(
         CheckOptions options =
                 new CheckOptions(reuse, usual.method(), 0, usual.maxStates(), false, usual.checkpointMillis());
         TaskSpec plain = of(model, options, scope, estimate, local);
-        return new TaskSpec(plain.run, plain.task, options, estimate, null, "the proofs", List.of(), TaskQuestions.NONE, false, true);
+        return new TaskSpec(
+                plain.run,
+                plain.task,
+                options,
+                estimate,
+                null,
+                "the proofs",
+                List.of(),
+                TaskQuestions.NONE,
+                false,
+                true);
     }
 
     /** Returns that of the task's first run. */

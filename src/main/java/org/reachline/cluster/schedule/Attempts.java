@@ -139,7 +139,7 @@ final class Attempts {
                 attempt.reviewNeighbours(nowMillis);
             }
             attempt.reviewCheckpointTime();
-runs.forecasts.noteProgress(attempt.run.task, attempt.progress.cpuMillis());
+            runs.forecasts.noteProgress(attempt.run.task, attempt.progress.cpuMillis());
             attempt.run.noteStates(attempt.progress.states());
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
@@ -394,9 +394,9 @@ runs.forecasts.noteProgress(attempt.run.task, attempt.progress.cpuMillis());
         boolean again = shortages.findsRemedy(attempt, cause);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
-if (again) {
-attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
-} else {
+        if (again) {
+            attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
+        } else {
             endRun(attempt, ending);
         }
     }
@@ -404,7 +404,7 @@ attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
     private void fail(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
-attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
+        attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
         if (attempt.run.retries.fail(
                 kind, attempt.cores(), fleet.local ? 0 : fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended() && !attempt.guest) {
@@ -437,7 +437,7 @@ attempt.run.task.waiters.forEach(job -> job.account.noteRestart());
         run.attempt = attempt;
         run.lastAttempt = number;
         runs.begin(run.task, environment.nowMillis());
-run.meter.beginAttempt(environment.nowMillis());
+        run.meter.beginAttempt(environment.nowMillis());
         run.inheritsTurn = false;
         byNumber.put(number, attempt);
         return attempt;

@@ -1,8 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.model.task.Estimate;
-import org.reachline.check.plan.Forecast;
-import org.reachline.check.plan.RaceTerms;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -16,11 +13,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.RunRole;
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
 import org.reachline.cluster.policy.MethodRace;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 
@@ -53,8 +53,8 @@ final class AwaitedTask {
     /** Whether any of its runs has had an attempt. */
     boolean begun;
 
-/** When the first of them began. */
-long begunAtMillis;
+    /** When the first of them began. */
+    long begunAtMillis;
 
     /** The breakdown of the last leader, if it had a part in that. */
     @Nullable
@@ -67,15 +67,15 @@ long begunAtMillis;
 
     private boolean tracesLackRoom;
 
-/** Those of its spec, with any forecast that has come since. */
-private @Nullable RaceTerms terms;
+    /** Those of its spec, with any forecast that has come since. */
+    private @Nullable RaceTerms terms;
 
-/** Stands in for a forecast until there is one. */
-private long leastMillis;
+    /** Stands in for a forecast until there is one. */
+    private long leastMillis;
 
     AwaitedTask(TaskSpec spec, long nowMillis) {
         this.spec = spec;
-terms = spec.race();
+        terms = spec.race();
         reviewedAtMillis = nowMillis;
         race = spec.race() == null ? null : new MethodRace(spec.race());
     }
@@ -85,25 +85,25 @@ terms = spec.race();
     }
 
     /** Takes what a similar task has taken. */
-void expect(Forecast similar) {
-terms = requireNonNull(terms).expecting(similar);
-requireNonNull(race).expect(similar);
-leastMillis = 0;
-runs.forEach(run -> run.history.expect(run.estimate().cpuMillis()));
-}
+    void expect(Forecast similar) {
+        terms = requireNonNull(terms).expecting(similar);
+        requireNonNull(race).expect(similar);
+        leastMillis = 0;
+        runs.forEach(run -> run.history.expect(run.estimate().cpuMillis()));
+    }
 
-/** Takes what a similar task has had so far, by either method. */
-void expectAtLeast(long millis) {
-leastMillis = millis;
-runs.forEach(run -> run.history.expect(millis));
-}
+    /** Takes what a similar task has had so far, by either method. */
+    void expectAtLeast(long millis) {
+        leastMillis = millis;
+        runs.forEach(run -> run.history.expect(millis));
+    }
 
-/** Returns what to expect of a composition, or else of a search. */
-Estimate estimate(boolean composed) {
-return terms == null ? spec.estimate() : terms.estimate(composed);
-}
+    /** Returns what to expect of a composition, or else of a search. */
+    Estimate estimate(boolean composed) {
+        return terms == null ? spec.estimate() : terms.estimate(composed);
+    }
 
-/** Returns the exact number of nodes that the user asked for, or 0. That number binds the count, and must cost no trace. */
+    /** Returns the exact number of nodes that the user asked for, or 0. That number binds the count, and must cost no trace. */
     int spread() {
         return tracesLackRoom ? 0 : spec.options().spread();
     }
@@ -140,7 +140,7 @@ return terms == null ? spec.estimate() : terms.estimate(composed);
         Run run = find(lane);
         if (run == null) {
             run = new Run(this, lane, nowMillis);
-run.history.expect(Math.max(leastMillis, run.estimate().cpuMillis()));
+            run.history.expect(Math.max(leastMillis, run.estimate().cpuMillis()));
             if (inheritedLoss != null) {
                 run.suspicion.blame(inheritedLoss, 0, true);
             }

@@ -1,23 +1,23 @@
 package org.reachline.cluster.schedule;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.EvictingQueue;
-import java.util.Queue;
 import com.google.common.primitives.Ints;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.policy.Allocator;
 import org.reachline.cluster.policy.Demand;
 
 /** Sums up the unfinished work for operators: the cores that it could use, and when it should end. No decision rests on it. */
 final class BacklogForecast {
     /** The pace is that of so many jobs. */
-private static final int PACING_JOBS = 100;
+    private static final int PACING_JOBS = 100;
 
-private final Fleet fleet;
+    private final Fleet fleet;
     private final Drivers drivers;
     private final Runs runs;
 
-/** When the cluster last began to have work, and then when each job ended, as far as they set the pace. */
-private final Queue<Long> marksMillis = EvictingQueue.create(PACING_JOBS + 1);
+    /** When the cluster last began to have work, and then when each job ended, as far as they set the pace. */
+    private final Queue<Long> marksMillis = EvictingQueue.create(PACING_JOBS + 1);
 
     BacklogForecast(Fleet fleet, Drivers drivers, Runs runs) {
         this.fleet = fleet;
@@ -46,38 +46,41 @@ private final Queue<Long> marksMillis = EvictingQueue.create(PACING_JOBS + 1);
         return Ints.saturatedCast(cores);
     }
 
-/** Is called before a job is added. */
-void noteAdmission(long nowMillis) {
-if (drivers.all().isEmpty()) {
-marksMillis.clear();
-marksMillis.add(nowMillis);
-}
-}
+    /** Is called before a job is added. */
+    void noteAdmission(long nowMillis) {
+        if (drivers.all().isEmpty()) {
+            marksMillis.clear();
+            marksMillis.add(nowMillis);
+        }
+    }
 
-void noteEnding(long nowMillis) {
-marksMillis.add(nowMillis);
-}
+    void noteEnding(long nowMillis) {
+        marksMillis.add(nowMillis);
+    }
 
-/**
- * Returns the longest of three times: that of all open jobs at the latest pace, that of the known tasks on all cores, and that of the
- * longest task on the cores that it has. Is null without jobs, or while nothing tells.
- */
-@Nullable Long secondsLeft(long nowMillis) {
-int cores = WorkerHost.coresOf(fleet.usable(nowMillis));
-if (drivers.all().isEmpty() || cores == 0) {
-return null;
-}
-int ended = marksMillis.size() - 1;
-double millis = ended == 0 ? 0 : (double) (nowMillis - marksMillis.element()) * drivers.all().size() / ended;
-double workMillis = 0;
-for (Run run : runs.due()) {
-// A task that has outlasted half of its forecast, or has none, is as likely as not to need as much again.
-long doneMillis = run.history.progress().cpuMillis();
-double leftMillis = run.task.confirmed ? Math.max(run.estimate().cpuMillis() - doneMillis, doneMillis) : 0;
-workMillis += leftMillis;
-millis = Math.max(millis, run.attempt == null ? 0 : leftMillis / run.attempt.cores());
-}
-millis = Math.max(millis, workMillis / cores);
-return millis == 0 ? null : (long) Math.ceil(millis / 1_000);
-}
+    /**
+     * Returns the longest of three times: that of all open jobs at the latest pace, that of the known tasks on all cores, and that of the
+     * longest task on the cores that it has. Is null without jobs, or while nothing tells.
+     */
+    @Nullable
+    Long secondsLeft(long nowMillis) {
+        int cores = WorkerHost.coresOf(fleet.usable(nowMillis));
+        if (drivers.all().isEmpty() || cores == 0) {
+            return null;
+        }
+        int ended = marksMillis.size() - 1;
+        double millis = ended == 0
+                ? 0
+                : (double) (nowMillis - marksMillis.element()) * drivers.all().size() / ended;
+        double workMillis = 0;
+        for (Run run : runs.due()) {
+            // A task that has outlasted half of its forecast, or has none, is as likely as not to need as much again.
+            long doneMillis = run.history.progress().cpuMillis();
+            double leftMillis = run.task.confirmed ? Math.max(run.estimate().cpuMillis() - doneMillis, doneMillis) : 0;
+            workMillis += leftMillis;
+            millis = Math.max(millis, run.attempt == null ? 0 : leftMillis / run.attempt.cores());
+        }
+        millis = Math.max(millis, workMillis / cores);
+        return millis == 0 ? null : (long) Math.ceil(millis / 1_000);
+    }
 }

@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.cluster.JobCost;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -22,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
 import org.reachline.check.Status;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.JobRecord;
@@ -249,7 +249,7 @@ final class Drivers {
         undeliveredBytes += spec.size();
         job.fileBytes = spec.size() + spec.sources().plainBytes();
         host.send(new LeaderOrder.Drive(job.driverId(), spec, ledger.ageMillis(record), spentMillis(job)));
-job.tellCost();
+        job.tellCost();
     }
 
     /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
@@ -311,7 +311,7 @@ job.tellCost();
     void fail(ScheduledJob job, String cause, @Nullable JobEnding soFar) {
         WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
-job.account.noteRestart();
+        job.account.noteRestart();
         if (failures.computeIfAbsent(job, _ -> new DriverFailures())
                 .add(
                         job,
@@ -331,13 +331,14 @@ job.account.noteRestart();
     void lose(WorkerHost host, NodeLoss loss) {
         for (ScheduledJob job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);
-job.account.noteRestart();
-boolean waited =
+            job.account.noteRestart();
+            boolean waited =
                     !job.awaited.isEmpty() && !job.hasNews && loss.atMillis() - job.activeAtMillis > IDLE_MILLIS;
             job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, !waited || loss.failed());
             // Tasks that are under way may yet bring it further.
             if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(task -> task.confirmed)) {
-                giveUp(job,
+                giveUp(
+                        job,
                         "gave up after " + CrashAttribution.MOST_ENDED_NODES
                                 + " nodes broke down while they ran this job");
             } else if (job.suspicion.confined()) {
@@ -425,10 +426,10 @@ boolean waited =
     }
 
     private void giveUp(ScheduledJob job, String error) {
-ledger.abandon(job.entry, Status.FAILED, error, job.drives == 0 ? null : job.account.cost());
-}
+        ledger.abandon(job.entry, Status.FAILED, error, job.drives == 0 ? null : job.account.cost());
+    }
 
-/** Stops a job's driver, and returns its node. */
+    /** Stops a job's driver, and returns its node. */
     private WorkerHost drop(ScheduledJob job) {
         WorkerHost host = requireNonNull(job.driver);
         host.send(new LeaderOrder.DropJob(job.driverId()));
@@ -439,9 +440,9 @@ ledger.abandon(job.entry, Status.FAILED, error, job.drives == 0 ? null : job.acc
     private void assign(ScheduledJob job, WorkerHost host, long number) {
         endWait(job);
         job.owner.drivenJobs++;
-if (job.drives == 0) {
-job.account = new JobAccount(JobCost.startedAt(environment.wallMillis()));
-}
+        if (job.drives == 0) {
+            job.account = new JobAccount(JobCost.startedAt(environment.wallMillis()));
+        }
         job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);
     }

@@ -1,6 +1,7 @@
 package org.reachline.cluster.schedule;
 
 import org.reachline.cluster.JobCost;
+
 /**
  * What a job has cost, and for how long it has got no further. Nothing is decided by it.
  *
@@ -27,7 +28,7 @@ final class JobAccount {
     private String longestTask;
     private long longestTaskMillis;
     private long inheritedMillis;
-private long idleMillis;
+    private long idleMillis;
 
     /** Whether a fault has struck since it last advanced. It then waits for more than its turn. */
     private boolean setBack;
@@ -44,7 +45,8 @@ private long idleMillis;
     }
 
     JobCost cost() {
-        return new JobCost(startedMillis, cpuMillis, 0, waitingMillis, workingMillis, restarts, longestTask, longestTaskMillis);
+        return new JobCost(
+                startedMillis, cpuMillis, 0, waitingMillis, workingMillis, restarts, longestTask, longestTaskMillis);
     }
 
     void charge(long millis) {
@@ -52,15 +54,17 @@ private long idleMillis;
     }
 
     /** Notes the time that an attempt had had under an earlier leader, of which the driver may have been told none or all. */
-void inherit(long millis) {
-inheritedMillis += millis;
-cpuMillis = Math.max(cpuMillis, inheritedMillis);
-}
+    void inherit(long millis) {
+        inheritedMillis += millis;
+        cpuMillis = Math.max(cpuMillis, inheritedMillis);
+    }
 
-void spend(Occupation occupation, long millis, boolean clusterHasNodes) {
+    void spend(Occupation occupation, long millis, boolean clusterHasNodes) {
         waitingMillis += occupation == Occupation.AWAITING_CORES ? millis : 0;
         workingMillis += occupation == Occupation.WORKING ? millis : 0;
-        boolean awaitsItsTurn = (occupation == Occupation.AWAITING_CORES || occupation == Occupation.AWAITING_DRIVER) && !setBack && clusterHasNodes;
+        boolean awaitsItsTurn = (occupation == Occupation.AWAITING_CORES || occupation == Occupation.AWAITING_DRIVER)
+                && !setBack
+                && clusterHasNodes;
         idleMillis += awaitsItsTurn ? 0 : millis;
     }
 

@@ -1,15 +1,15 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.check.report.Wording;
-import java.util.Comparator;
 import com.google.common.math.LongMath;
-import org.reachline.cluster.JobActivity;
-import java.util.List;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import org.reachline.check.report.Wording;
+import org.reachline.cluster.JobActivity;
+
 /** Keeps the {@link JobAccount} of each job that has started, and says in words what a job waits for. */
 final class JobAccounting {
-    
 
     /** A longer gap between two looks means that the leader stood still. */
     private static final long LONGEST_GAP_MILLIS = 5_000;
@@ -19,7 +19,6 @@ final class JobAccounting {
     private final Runs runs;
     private final Attempts attempts;
     private long reviewedAtMillis;
-    
 
     JobAccounting(Fleet fleet, Drivers drivers, Runs runs, Attempts attempts, long nowMillis) {
         this.fleet = fleet;
@@ -35,9 +34,9 @@ final class JobAccounting {
         RunMeter.Reading reading = attempt.run.meter.read(attempt.progress, attempt.cores(), nowMillis);
         task.payer().account.charge(reading.cpuMillis());
         if (attempt.unheard) {
-task.payer().account.inherit(attempt.progress.cpuMillis());
-}
-if (reading.advanced()) {
+            task.payer().account.inherit(attempt.progress.cpuMillis());
+        }
+        if (reading.advanced()) {
             task.waiters.forEach(job -> job.account.noteAdvance());
         }
     }
@@ -49,7 +48,8 @@ if (reading.advanced()) {
         Set<ScheduledJob> working = new LinkedHashSet<>();
         attempts.all().forEach(attempt -> working.addAll(attempt.run.task.waiters));
         boolean hasNodes = !fleet.usable(nowMillis).isEmpty();
-        drivers.all().stream().filter(job -> job.drives > 0)
+        drivers.all().stream()
+                .filter(job -> job.drives > 0)
                 .forEach(job -> job.account.spend(occupationOf(job, working.contains(job)), millis, hasNodes));
         for (Attempt attempt : attempts.all()) {
             AwaitedTask task = attempt.run.task;
@@ -61,15 +61,23 @@ if (reading.advanced()) {
     }
 
     JobActivity activityOf(ScheduledJob job, long nowMillis) {
-        List<AwaitedTask> needed = job.awaited.stream().filter(task -> task.confirmed).toList();
+        List<AwaitedTask> needed =
+                job.awaited.stream().filter(task -> task.confirmed).toList();
         long searchedStates = 0;
-long savedStates = 0;
-for (AwaitedTask task : job.awaited) {
-long saved = Math.max(0, runs.savedStates(task.name()));
-savedStates = LongMath.saturatedAdd(savedStates, saved);
-searchedStates = LongMath.saturatedAdd(searchedStates, Math.max(saved, task.progress().states()));
-}
-        return new JobActivity(waitOf(job, needed, nowMillis), needed.size(), job.endedTasks, searchedStates, savedStates, job.account.stalledSeconds());
+        long savedStates = 0;
+        for (AwaitedTask task : job.awaited) {
+            long saved = Math.max(0, runs.savedStates(task.name()));
+            savedStates = LongMath.saturatedAdd(savedStates, saved);
+            searchedStates = LongMath.saturatedAdd(
+                    searchedStates, Math.max(saved, task.progress().states()));
+        }
+        return new JobActivity(
+                waitOf(job, needed, nowMillis),
+                needed.size(),
+                job.endedTasks,
+                searchedStates,
+                savedStates,
+                job.account.stalledSeconds());
     }
 
     private static JobAccount.Occupation occupationOf(ScheduledJob job, boolean working) {
@@ -83,11 +91,13 @@ searchedStates = LongMath.saturatedAdd(searchedStates, Math.max(saved, task.prog
 
     /** Of its tasks, a job is taken to wait for the one that has had the most processor time, and that runs if any does. */
     private String waitOf(ScheduledJob job, List<AwaitedTask> needed, long nowMillis) {
-        Run run = (needed.isEmpty() ? job.awaited : needed).stream()
-                .flatMap(task -> task.runs().stream())
-                .filter(one -> one.attempt != null || one.isDue())
-                .max(Comparator.<Run, Boolean>comparing(one -> one.attempt != null).thenComparingLong(one -> one.history.progress().cpuMillis()))
-                .orElse(null);
+        Run run = (needed.isEmpty() ? job.awaited : needed)
+                .stream()
+                        .flatMap(task -> task.runs().stream())
+                        .filter(one -> one.attempt != null || one.isDue())
+                        .max(Comparator.<Run, Boolean>comparing(one -> one.attempt != null)
+                                .thenComparingLong(one -> one.history.progress().cpuMillis()))
+                        .orElse(null);
         if (run == null) {
             return job.driver == null
                     ? "a node to read its model"
@@ -95,7 +105,9 @@ searchedStates = LongMath.saturatedAdd(searchedStates, Math.max(saved, task.prog
         }
         String subject = job.subjectOf(run.task);
         if (run.attempt != null) {
-            return "%s, %s on %s".formatted(subject, run.attempt.progress.phase().word(), Wording.count(run.attempt.cores(), "core"));
+            return "%s, %s on %s"
+                    .formatted(
+                            subject, run.attempt.progress.phase().word(), Wording.count(run.attempt.cores(), "core"));
         }
         return lackOf(run, nowMillis) + " " + subject;
     }

@@ -1,11 +1,12 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
 import org.reachline.check.plan.Forecast;
 import org.reachline.check.plan.RaceTerms;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.LinkedHashSet;
-import java.util.Set;
+
 /**
  * Lets the tasks that were asked for without a forecast learn from the others of their production line. In a night on an empty store
  * all are asked for before any has ended, so the history of tasks comes too late for them.

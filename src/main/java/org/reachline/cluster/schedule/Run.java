@@ -38,7 +38,7 @@ final class Run {
     final RetryPolicy retries = new RetryPolicy();
     final CrashAttribution suspicion = new CrashAttribution();
     final GroupMemory memory = new GroupMemory();
-final RunMeter meter = new RunMeter();
+    final RunMeter meter = new RunMeter();
     final RunHistory history;
 
     Entitlement entitlement = Entitlement.DUE;
@@ -237,7 +237,10 @@ final RunMeter meter = new RunMeter();
         String owner = task.payer().owner.name;
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
         return history.demand(
-                owner, task.waiters, task.confirmed, leastCores,
+                owner,
+                task.waiters,
+                task.confirmed,
+                leastCores,
                 entitlement == Entitlement.ONE_IDLE_CORE ? 1 : Math.min(mostCores, retries.mostCores(nowMillis)),
                 nowMillis);
     }

@@ -1,8 +1,9 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.model.task.Progress;
 import java.util.EnumMap;
 import java.util.Map;
+import org.reachline.model.task.Progress;
+
 /**
  * Reads from the reports of a run's attempts how much processor time is new, and whether the run has got further than ever.
  *

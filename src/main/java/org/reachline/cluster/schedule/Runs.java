@@ -26,7 +26,7 @@ final class Runs {
     private final JobNotes notes;
     private final KeptReplies replies;
     private final boolean local;
-final LineForecasts forecasts = new LineForecasts();
+    final LineForecasts forecasts = new LineForecasts();
     private final Map<String, AwaitedTask> byName = new LinkedHashMap<>();
     private final Set<AwaitedTask> awake = new LinkedHashSet<>();
     private final Map<String, NodeLoss> inheritedLosses = new HashMap<>();
@@ -58,7 +58,7 @@ final LineForecasts forecasts = new LineForecasts();
 
     /** Notes that a task has an attempt. */
     void begin(AwaitedTask task, long nowMillis) {
-task.begunAtMillis = task.begun ? task.begunAtMillis : nowMillis;
+        task.begunAtMillis = task.begun ? task.begunAtMillis : nowMillis;
         task.begun = true;
         awake.add(task);
     }
@@ -98,7 +98,7 @@ task.begunAtMillis = task.begun ? task.begunAtMillis : nowMillis;
             Run first = created.run(spec.firstRole().lane(), nowMillis);
             checkpoints.newest(spec.run()).ifPresent(mark -> first.inherit(mark, nowMillis));
             awake.add(created);
-forecasts.add(created);
+            forecasts.add(created);
             return created;
         });
         task.waiters.add(job);
@@ -129,7 +129,7 @@ forecasts.add(created);
     }
 
     /** Returns -1 if the run has no checkpoint. */
-long savedStates(String run) {
+    long savedStates(String run) {
         return checkpoints.newest(run).map(CheckpointLedger.Mark::states).orElse(-1L);
     }
 
@@ -148,15 +148,15 @@ long savedStates(String run) {
     void finish(AwaitedTask task, ScheduledJob payer, TaskEnding ending) {
         ScheduledJob credited = task.waiters.contains(payer) ? payer : task.payer();
         if (ending instanceof TaskEnding.Answered answered && answered.took() != null) {
-forecasts.noteAnswer(task, answered.took());
-}
-boolean needsNote = !local && !Planner.mayShareResults(task.spec.options());
+            forecasts.noteAnswer(task, answered.took());
+        }
+        boolean needsNote = !local && !Planner.mayShareResults(task.spec.options());
         boolean claimed = false;
         for (ScheduledJob job : task.waiters) {
             job.awaited.remove(task);
             job.suspicion.progressed();
             job.endedTasks++;
-job.account.noteAdvance();
+            job.account.noteAdvance();
             job.answeredStates = LongMath.saturatedAdd(
                     job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
             LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), task.name(), ending, !job.equals(credited));
@@ -183,7 +183,7 @@ job.account.noteAdvance();
 
     private void unlist(AwaitedTask task) {
         byName.remove(task.name());
-forecasts.remove(task);
+        forecasts.remove(task);
         awake.remove(task);
     }
 

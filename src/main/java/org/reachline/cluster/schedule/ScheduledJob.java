@@ -1,9 +1,7 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.model.task.CheckOptions;
 import static java.util.Objects.requireNonNull;
-import org.reachline.cluster.protocol.TaskSpec;
-import org.reachline.cluster.JobCost;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,10 +11,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.VerdictsSoFar;
 
@@ -29,11 +30,11 @@ final class ScheduledJob {
     private static final long LONG_COUNT_MILLIS = 60_000;
 
     /** Its driver lacks at most this much of its processor time, or a twentieth. */
-private static final long LEAST_TOLD_MILLIS = 1_000;
+    private static final long LEAST_TOLD_MILLIS = 1_000;
 
-private static final int TOLD_PER_UNTOLD = 20;
+    private static final int TOLD_PER_UNTOLD = 20;
 
-final LedgerEntry entry;
+    final LedgerEntry entry;
     final JobOwner owner;
     final Set<AwaitedTask> awaited = new LinkedHashSet<>();
 
@@ -74,22 +75,22 @@ final LedgerEntry entry;
     VerdictsSoFar verdicts;
 
     /** It counts from the job's first driver. */
-JobAccount account = new JobAccount(JobCost.startedAt(0));
+    JobAccount account = new JobAccount(JobCost.startedAt(0));
 
-long answeredStates;
+    long answeredStates;
     int endedTasks;
 
     /** The runs that its present driver has asked for. */
     private final Set<String> asked = new HashSet<>();
 
     private long toldCpuMillis;
-private long askedAtMillis;
+    private long askedAtMillis;
     private long driverNumber;
 
     private record Names(String subject, List<String> claims) {}
 
-/** By the run, since jobs that share one may name it and its claims differently. */
-private final Map<String, Names> names = new HashMap<>();
+    /** By the run, since jobs that share one may name it and its claims differently. */
+    private final Map<String, Names> names = new HashMap<>();
 
     ScheduledJob(LedgerEntry entry, JobOwner owner) {
         this.entry = entry;
@@ -144,47 +145,56 @@ private final Map<String, Names> names = new HashMap<>();
 
     void reply(LeaderOrder.Reply reply) {
         hasNews = true;
-tellCost();
+        tellCost();
         if (driver != null) {
             driver.send(reply);
         }
     }
 
     /**
- * Whether its driver's copy of the cost has fallen too far behind. That is brought up to date whenever a task ends, which is
- * enough unless the job may end before its tasks do.
- */
-boolean driverLacksCost() {
-CheckOptions options = entry.job().options();
-boolean mayEndFirst = options.timeLimitMillis() > 0 || options.failFast() || awaited.stream().anyMatch(task -> task.spec.decides());
-return mayEndFirst && account.cost().cpuMillis() - toldCpuMillis > Math.max(LEAST_TOLD_MILLIS, toldCpuMillis / TOLD_PER_UNTOLD);
-}
+     * Whether its driver's copy of the cost has fallen too far behind. That is brought up to date whenever a task ends, which is
+     * enough unless the job may end before its tasks do.
+     */
+    boolean driverLacksCost() {
+        CheckOptions options = entry.job().options();
+        boolean mayEndFirst = options.timeLimitMillis() > 0
+                || options.failFast()
+                || awaited.stream().anyMatch(task -> task.spec.decides());
+        return mayEndFirst
+                && account.cost().cpuMillis() - toldCpuMillis
+                        > Math.max(LEAST_TOLD_MILLIS, toldCpuMillis / TOLD_PER_UNTOLD);
+    }
 
-void tellCost() {
-toldCpuMillis = account.cost().cpuMillis();
-if (driver != null) {
-driver.send(new LeaderOrder.Charged(id(), account.cost()));
-}
-}
+    void tellCost() {
+        toldCpuMillis = account.cost().cpuMillis();
+        if (driver != null) {
+            driver.send(new LeaderOrder.Charged(id(), account.cost()));
+        }
+    }
 
-/** Takes what an earlier leader had counted, unless this one has counted for longer. */
-void recall(JobCost earlier) {
-if (earlier.startedMillis() < account.cost().startedMillis() || earlier.cpuMillis() > account.cost().cpuMillis()) {
-account = new JobAccount(earlier);
-}
-}
+    /** Takes what an earlier leader had counted, unless this one has counted for longer. */
+    void recall(JobCost earlier) {
+        if (earlier.startedMillis() < account.cost().startedMillis()
+                || earlier.cpuMillis() > account.cost().cpuMillis()) {
+            account = new JobAccount(earlier);
+        }
+    }
 
-void noteNames(TaskSpec asked) {
-names.merge(asked.run(), new Names(asked.subject(), asked.claimNames()), (known, fresh) -> fresh.claims().isEmpty() ? known : fresh);
-}
+    void noteNames(TaskSpec asked) {
+        names.merge(
+                asked.run(),
+                new Names(asked.subject(), asked.claimNames()),
+                (known, fresh) -> fresh.claims().isEmpty() ? known : fresh);
+    }
 
-String subjectOf(AwaitedTask task) {
-return requireNonNull(names.get(task.name())).subject();
-}
+    String subjectOf(AwaitedTask task) {
+        return requireNonNull(names.get(task.name())).subject();
+    }
 
     Progress progress() {
         return awaited.stream()
-                .map(task -> task.progress().withClaimNames(requireNonNull(names.get(task.name())).claims()))
+                .map(task -> task.progress()
+                        .withClaimNames(requireNonNull(names.get(task.name())).claims()))
                 .reduce(Progress.ofStates(answeredStates, 0), Progress::plus)
                 .withVerdicts(verdicts);
     }

@@ -1,7 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.cluster.JobActivity;
-import org.reachline.cluster.JobCost;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobActivity;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
@@ -56,7 +56,7 @@ public final class Scheduler {
     private final CheckpointKeepers keepers;
     private final Takeover takeover;
     private final BacklogForecast forecast;
-private final JobAccounting accounting;
+    private final JobAccounting accounting;
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
@@ -76,7 +76,7 @@ private final JobAccounting accounting;
         keepers = new CheckpointKeepers(lead, fleet, runs, attempts, orphans);
         takeover = new Takeover(now());
         forecast = new BacklogForecast(fleet, drivers, runs);
-accounting = new JobAccounting(fleet, drivers, runs, attempts, now());
+        accounting = new JobAccounting(fleet, drivers, runs, attempts, now());
         lead.jobs()
                 .newest()
                 .filter(entry -> !entry.ended().isDone())
@@ -175,7 +175,7 @@ accounting = new JobAccounting(fleet, drivers, runs, attempts, now());
                     attempt.progress = progress;
                     attempt.searched = progress.phase() == Progress.Phase.SEARCHING ? progress : attempt.searched;
                     accounting.charge(attempt, now());
-attempt.unheard = false;
+                    attempt.unheard = false;
                 }));
         reports.forEach(report -> handle(host, report));
     }
@@ -231,7 +231,7 @@ attempt.unheard = false;
         }
         attempts.review();
         express.review(now());
-accounting.review(now());
+        accounting.review(now());
         log.review(attempts.all(), this::waitingTasks, fleet.usable(now()), now());
     }
 
@@ -251,20 +251,22 @@ accounting.review(now());
     }
 
     /** Returns what an unfinished job has cost, once it has started. */
-public Optional<JobCost> cost(String job) {
-return drivers.find(job).filter(one -> one.drives > 0).map(one -> one.account.cost());
-}
+    public Optional<JobCost> cost(String job) {
+        return drivers.find(job).filter(one -> one.drives > 0).map(one -> one.account.cost());
+    }
 
-/** Returns what an unfinished job is doing, once it has started. */
-public Optional<JobActivity> activity(String job) {
-return drivers.find(job).filter(one -> one.drives > 0).map(one -> accounting.activityOf(one, now()));
-}
+    /** Returns what an unfinished job is doing, once it has started. */
+    public Optional<JobActivity> activity(String job) {
+        return drivers.find(job).filter(one -> one.drives > 0).map(one -> accounting.activityOf(one, now()));
+    }
 
-private int stalledJobs() {
-return (int) drivers.all().stream().filter(job -> job.account.stalledSeconds() > 0).count();
-}
+    private int stalledJobs() {
+        return (int) drivers.all().stream()
+                .filter(job -> job.account.stalledSeconds() > 0)
+                .count();
+    }
 
-public Progress progress() {
+    public Progress progress() {
         return runs.tasks().stream().map(AwaitedTask::progress).reduce(Progress.NONE, Progress::plus);
     }
 
@@ -311,7 +313,9 @@ public Progress progress() {
                 lead.jobs().endedJobs(),
                 waitingTasks(),
                 runs.tasks().size() - waitingTasks(),
-                forecast.coresWanted(now()), forecast.secondsLeft(now()), stalledJobs());
+                forecast.coresWanted(now()),
+                forecast.secondsLeft(now()),
+                stalledJobs());
     }
 
     /** Passes on the answers that single nodes have found for short jobs while there was no leader. */
@@ -385,7 +389,7 @@ public Progress progress() {
 
     private ScheduledJob add(LedgerEntry entry) {
         forecast.noteAdmission(now());
-ScheduledJob job = drivers.add(entry);
+        ScheduledJob job = drivers.add(entry);
         var _ = entry.ended().thenRun(() -> remove(job));
         return job;
     }
@@ -394,7 +398,7 @@ ScheduledJob job = drivers.add(entry);
         List.copyOf(job.awaited).forEach(task -> withdraw(job, task));
         drivers.remove(job);
         replies.forget(job);
-forecast.noteEnding(now());
+        forecast.noteEnding(now());
         lead.notes().forget(job.id());
         if (!takingOver) {
             runs.forgetUnclaimedCheckpoints();
@@ -445,10 +449,10 @@ forecast.noteEnding(now());
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
             case Report.RecallCost recall -> job.recall(recall.cost());
-case Report.VerdictsKnown known -> {
-job.verdicts = known.verdicts();
-job.account.noteAdvance();
-}
+            case Report.VerdictsKnown known -> {
+                job.verdicts = known.verdicts();
+                job.account.noteAdvance();
+            }
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause(), failed.soFar());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }

@@ -38,7 +38,8 @@ public final class ApiServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 512;
 
     private static final List<String> SCRIPTS = List.of(
-            "activity", "address",
+            "activity",
+            "address",
             "answers",
             "api",
             "counterexamples",

@@ -1,6 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.JobCost;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -41,14 +41,14 @@ final class DrivenJob implements Engine.TaskRequests {
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
     private Optional<Report> verdicts = Optional.empty();
-private volatile JobCost cost;
+    private volatile JobCost cost;
 
     DrivenJob(DriverId id, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
         this.leaderlessMillis = leaderlessMillis;
         this.id = id;
         this.environment = environment;
         this.reports = reports;
-cost = JobCost.startedAt(environment.wallMillis());
+        cost = JobCost.startedAt(environment.wallMillis());
     }
 
     DriverId id() {
@@ -102,18 +102,18 @@ cost = JobCost.startedAt(environment.wallMillis());
     }
 
     void deliver(LeaderOrder.Charged order) {
-cost = order.cost();
-}
+        cost = order.cost();
+    }
 
-@Override
-public JobCost cost() {
-return cost;
-}
+    @Override
+    public JobCost cost() {
+        return cost;
+    }
 
-/** Says it all again, in a new session. */
+    /** Says it all again, in a new session. */
     void repeat() {
         reports.accept(new Report.Driving(id));
-reports.accept(new Report.RecallCost(id, cost));
+        reports.accept(new Report.RecallCost(id, cost));
         open.values().forEach(request -> reports.accept(new Report.Ask(id, request.task())));
         sighted.forEach((run, sightings) -> {
             if (open.containsKey(run)) {

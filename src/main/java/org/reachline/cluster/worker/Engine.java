@@ -1,11 +1,11 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.JobCost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Answer;
+import org.reachline.cluster.JobCost;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -110,11 +110,11 @@ public interface Engine extends TaskEngine {
         }
 
         /** Returns what the leader has last said of the job's cost. It says so before each reply. */
-default JobCost cost() {
-return JobCost.startedAt(0);
-}
+        default JobCost cost() {
+            return JobCost.startedAt(0);
+        }
 
-/** Has the job's progress show these from now on. */
+        /** Has the job's progress show these from now on. */
         default void show(VerdictsSoFar verdicts) {}
 
         void confirm(String run);

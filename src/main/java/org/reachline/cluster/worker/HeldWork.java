@@ -54,8 +54,9 @@ public final class HeldWork {
                 Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
             case LeaderOrder.Sighted sighted ->
                 Optional.ofNullable(jobs.get(sighted.job())).ifPresent(job -> job.deliver(sighted));
-            case LeaderOrder.Charged charged -> Optional.ofNullable(jobs.get(charged.job())).ifPresent(job -> job.deliver(charged));
-case LeaderOrder.DropJob(DriverId id) ->
+            case LeaderOrder.Charged charged ->
+                Optional.ofNullable(jobs.get(charged.job())).ifPresent(job -> job.deliver(charged));
+            case LeaderOrder.DropJob(DriverId id) ->
                 driver(id).ifPresent(job -> {
                     jobs.remove(id.job());
                     job.drop();

@@ -1,13 +1,15 @@
 package org.reachline.platform.concurrent;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.Map;
+
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
 /** Adds up the processor time of some pieces of work, on whichever threads they run. Work inside other work counts once. Thread-safe. */
 public final class CpuMeter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

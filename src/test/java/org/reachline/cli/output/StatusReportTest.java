@@ -52,6 +52,8 @@ class StatusReportTest {
         ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0, 0, null, 0);
         return StatusReport.of(
                 new ClusterStatus(
-                        "a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()), List.of(), List.of());
-}
+                        "a", List.of(), List.of(), List.of(), List.of(), List.of(), backlog, progress, List.of()),
+                List.of(),
+                List.of());
+    }
 }

@@ -1,16 +1,18 @@
 package org.reachline.cluster.node;
 
-import org.reachline.cluster.JobQuery;
-import org.reachline.cluster.JobCost;
-import org.reachline.cluster.JobSummary;
-import org.reachline.cluster.ClusterStatus;
-import org.reachline.cluster.leader.ClientRequestHandler;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.reachline.model.task.CheckOptions;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobCost;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.leader.ClientRequestHandler;
+import org.reachline.model.task.CheckOptions;
+
 /** What the list of jobs says of their cost and their waits, in a simulated cluster. */
 class JobAccountingTest {
     private static final long HOUR_MILLIS = 3_600_000;
@@ -22,8 +24,12 @@ class JobAccountingTest {
         IntStream.range(0, 12).forEach(id -> submit(SimulatedTask.composition(id, 200)));
         cluster.time.pass(100_000);
 
-        assertThat(jobs()).extracting(job -> job.activity().waitsFor()).containsOnly("a task, composing on 1 core", "cores for a task");
-        assertThat(jobs()).allMatch(job -> job.activity().stalledSeconds() == 0 && job.cost().restarts() == 0);
+        assertThat(jobs())
+                .extracting(job -> job.activity().waitsFor())
+                .containsOnly("a task, composing on 1 core", "cores for a task");
+        assertThat(jobs())
+                .allMatch(job ->
+                        job.activity().stalledSeconds() == 0 && job.cost().restarts() == 0);
         assertThat(jobs()).anyMatch(job -> job.cost().waitingMillis() > 90_000);
     }
 
@@ -32,7 +38,8 @@ class JobAccountingTest {
         submit(SimulatedTask.composition(0, 100));
         cluster.time.pass(40_000);
         for (int loss = 0; loss < 3; loss++) {
-            cluster.node(cluster.attempts.getLast().spec.members().getFirst().peer()).stop();
+            cluster.node(cluster.attempts.getLast().spec.members().getFirst().peer())
+                    .stop();
             cluster.addNode(1);
             cluster.time.pass(25_000);
         }
@@ -49,7 +56,9 @@ class JobAccountingTest {
         submit(SimulatedTask.of(0, 1e9));
         cluster.time.pass(50_000);
         JobSummary before = job();
-        assertThat(before.activity().savedStates()).isPositive().isLessThanOrEqualTo(before.activity().searchedStates());
+        assertThat(before.activity().savedStates())
+                .isPositive()
+                .isLessThanOrEqualTo(before.activity().searchedStates());
 
         cluster.nodes.getLast().kill();
         cluster.time.pass(10_000);

@@ -77,9 +77,9 @@ final class Simulation {
     boolean racing;
 
     /** The production line of all tasks that race, or 0 if that is not known. */
-long line;
+    long line;
 
-/** Whether a task that only composes stands for the deciders, which use all their cores on the first node. */
+    /** Whether a task that only composes stands for the deciders, which use all their cores on the first node. */
     boolean deciding;
 
     /** How every composition of a race ends at once, unless it is null. */

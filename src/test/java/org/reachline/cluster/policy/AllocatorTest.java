@@ -219,14 +219,16 @@ class AllocatorTest {
             long stateMillis,
             long steadyMillis) {
         Outlook outlook = new Outlook(expectedMillis, progress.cpuMillis(), new SpeedUp(1e-6));
-        return new Demand(owner, List.of(), needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, FIRST_TURN);
+        return new Demand(
+                owner, List.of(), needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, FIRST_TURN);
     }
 
     private static Demand waitingPerPeer(double waiting, Demand linear) {
         Outlook outlook =
                 new Outlook(linear.outlook().expectedMillis(), linear.outlook().doneMillis(), new SpeedUp(waiting));
         return new Demand(
-                linear.owner(), List.of(),
+                linear.owner(),
+                List.of(),
                 true,
                 outlook,
                 linear.progress(),
@@ -240,7 +242,8 @@ class AllocatorTest {
 
     private static Demand lost(Demand running) {
         return new Demand(
-                running.owner(), List.of(),
+                running.owner(),
+                List.of(),
                 true,
                 running.outlook(),
                 running.progress(),

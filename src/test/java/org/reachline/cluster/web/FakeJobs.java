@@ -162,8 +162,8 @@ final class FakeJobs implements JobService {
         String owner = submissions.containsKey(job) ? submissions.get(job).owner() : "ada";
         boolean query =
                 submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
-        EndRecord end =
-                new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result, null)), 0, JudgingRules.CURRENT);
+        EndRecord end = new EndRecord(
+                result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result, null)), 0, JudgingRules.CURRENT);
         Packed contents = submissions.containsKey(job)
                 ? PackedSources.of(submissions.get(job).sources())
                         .parts()
@@ -171,7 +171,18 @@ final class FakeJobs implements JobService {
                         .content()
                 : null;
         return new JobView(
-                        job, result.model(), owner, 0, query, contents, result.status(), Progress.NONE, end, List.of(), null, null)
+                        job,
+                        result.model(),
+                        owner,
+                        0,
+                        query,
+                        contents,
+                        result.status(),
+                        Progress.NONE,
+                        end,
+                        List.of(),
+                        null,
+                        null)
                 .summary();
     }
 

@@ -1,11 +1,13 @@
 package org.reachline.platform.concurrent;
 
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class CpuMeterTest {
     private final CpuMeter meter = new CpuMeter();
 

@@ -30,6 +30,7 @@ final class AssumptionProofs {
     private final ModeCluster cluster;
     private final Map<Port, Set<BitSet>> guess;
     private boolean provedAsGuessed;
+ private boolean allKept;
 
     AssumptionProofs(ModeCluster cluster, Map<Port, Set<BitSet>> guess) {
         this.cluster = cluster;
@@ -37,13 +38,15 @@ final class AssumptionProofs {
     }
 
     void prove(Effort effort) {
-        if (provedAsGuessed) {
+        // A larger budget seldom helps a guess that had to be widened, so that waits for the last pass.
+ if (provedAsGuessed || (effort.hasLemmas() && effort != Effort.ALL && allKept)) {
             return;
         }
         Map<Port, Set<BitSet>> assumed = new HashMap<>();
         guess.forEach((port, values) -> assumed.put(port, new HashSet<>(values)));
         assumed.keySet().removeIf(port -> !cluster.rungs.stations.get(port.station()));
-        for (int round = 0; ; round++) {
+        int guessed = assumed.size();
+ for (int round = 0; ; round++) {
             Lemmas granted = lemmasWith(assumed);
             boolean allPass = true;
             for (int station : assumed.keySet().stream()
@@ -56,6 +59,7 @@ final class AssumptionProofs {
             if (allPass) {
                 cluster.lemmas = granted;
                 provedAsGuessed = round == 0;
+ allKept = assumed.size() == guessed;
                 return;
             }
         }

@@ -17,6 +17,8 @@ import org.reachline.proof.line.StationLine;
 
 /** Recognises the forms of claims that the ladder can prove. */
 final class ClaimForms {
+    static final StateFormula HAS_NO_PATH = StateFormula.not(StateFormula.existsGlobally(StateFormula.truth()));
+
     private ClaimForms() {}
 
     /** Returns the p of {@code AG p}. */
@@ -25,6 +27,15 @@ final class ClaimForms {
                         && through.equals(StateFormula.truth())
                 ? Optional.of(StateFormula.not(goal))
                 : Optional.empty();
+    }
+
+    /** Of "a fair path exists, or else", it keeps only the other ways that are markings. The rest would need the whole line. */
+    static StateFormula withoutOtherWaysThanAPath(StateFormula formula) {
+        return formula instanceof StateFormula.Not(StateFormula.And(List<StateFormula> denials)) && denials.contains(HAS_NO_PATH)
+                ? new StateFormula.Not(new StateFormula.And(denials.stream()
+                        .filter(denial -> denial.equals(HAS_NO_PATH) || denial instanceof StateFormula.Marking)
+                        .toList()))
+                : formula;
     }
 
     /** Returns all that some formulas read in some modes. */

@@ -5,9 +5,12 @@ enum Effort {
     /** Only stations and their neighbours. */
     SLICES(300_000, 0, 0),
     /** Also the whole line on interfaces, with hulls. */
-    LINE(300_000, 40_000_000, 0),
+    LINE(300_000, 4_000_000, 0),
+    /** Larger slices, with lemmas on what the rest of the line does for them. */
+    LEMMAS(3_000_000, 4_000_000, 0),
+    LARGE_LINE(3_000_000, 40_000_000, 0),
     /** Larger slices and lines, and the line without interfaces or hulls. */
-    ALL(10_000_000, 1_500_000_000, 20_000_000);
+    ALL(20_000_000, 1_500_000_000, 20_000_000);
 
     final long sliceWork;
     final long lineWork;
@@ -17,5 +20,9 @@ enum Effort {
         this.sliceWork = sliceWork;
         this.lineWork = lineWork;
         this.preciseWork = preciseWork;
+    }
+
+    boolean hasLemmas() {
+        return compareTo(LEMMAS) >= 0;
     }
 }

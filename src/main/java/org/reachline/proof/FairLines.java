@@ -1,5 +1,9 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.StationLine;
+import org.reachline.model.Transition;
+import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.List;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
@@ -18,7 +22,27 @@ final class FairLines {
 
     /** Leaves out a line whose transition an interface hides. */
     static FairSignals signalsIn(CoverBuilder builder, Fairness lines) {
-        return new FairSignals(signalsOf(lines.fair(), builder), signalsOf(lines.rare(), builder));
+        return new FairSignals(signalsOf(lines.fair(), builder), signalsOf(lines.rare(), builder), List.of());
+    }
+
+    /** Whether each transition of a rare line starts steps, and never has to: it is never due, or another that is not rare can fire whenever it can. */
+    static boolean isAvoidable(Fires rare, Fairness lines, StationLine line) {
+        return IntStream.range(0, line.modes().size()).allMatch(mode -> {
+            List<Transition> all = line.mode(mode).net().transitions();
+            List<Integer> allRare = Fires.anyOf(lines.rare()).transitions().get(mode);
+            return rare.transitions().get(mode).stream()
+                    .map(all::get)
+                    .allMatch(own -> own.anytime()
+                            || IntStream.range(0, all.size())
+                                    .anyMatch(other -> canReplace(all.get(other), own) && !allRare.contains(other)));
+        });
+    }
+
+    private static boolean canReplace(Transition other, Transition own) {
+        return own.fallsDue()
+                && other.fallsDue()
+                && Set.copyOf(other.takes()).equals(Set.copyOf(own.takes()))
+                && own.guard().containsAll(other.guard());
     }
 
     private static List<Integer> signalsOf(List<Fires> some, CoverBuilder builder) {

@@ -110,8 +110,9 @@ public final class Ladder implements Decider {
                     .toList());
             safety.postUnenteredModes();
             List<Runnable> work = new ArrayList<>();
-            for (WaitFamily family : WaitFamily.allOpen(board)) {
-                (family.isLocal() ? clusters : List.of(ModeCluster.unionOf(clusters)))
+            Supplier<ModeCluster> union = Suppliers.memoize(() -> ModeCluster.unionOf(clusters));
+ for (WaitFamily family : WaitFamily.allOpen(board)) {
+                (family.isLocal() ? clusters : List.of(union.get()))
                         .forEach(cluster -> work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
             }
             Map<PathGoal, BitSet> known;

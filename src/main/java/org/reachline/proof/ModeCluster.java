@@ -1,5 +1,10 @@
 package org.reachline.proof;
 
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.Fairness;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -49,6 +54,9 @@ final class ModeCluster {
 
     private final Board board;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
+    private final Reads faults;
+    private final Map<List<?>, Supplier<InputProofs>> inputProofs = new ConcurrentHashMap<>();
+    private final Map<Lemmas, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
     /** The urgent switches that may be taken again and again in one instant. */
@@ -74,6 +82,7 @@ final class ModeCluster {
         this.runs = runs;
         this.refuter = refuter;
         rungs = new Rungs(line, modes);
+ faults = new Reads(List.of(), List.of(line.anytimeTransitions()));
     }
 
     /** Returns the cluster of all modes, with all lemmas of those that it is made of. */
@@ -94,10 +103,11 @@ final class ModeCluster {
     }
 
     private Set<LineSwitch> findLoopingSwitches() {
-        return modes.stream()
+ ZenoProof proof = new ZenoProof(line, List.of());
+ return modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
                 .filter(change -> change.declared().urgent()
-                        && new ZenoProof(line, List.of()).mayFollowAtOnce(change, line.switches()))
+                        && proof.mayRecur(change, line.switches()))
                 .collect(Collectors.toSet());
     }
 
@@ -107,11 +117,11 @@ final class ModeCluster {
 
     /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
-        boolean isSliceOfHulls = rung.mostZones() == 1 && rung.mostWork() <= Effort.ALL.sliceWork;
+        boolean isSliceOfHulls = rung.mostZones() == 1 && !isWholeLine(rung) && !rung.exact().equals(rung.stations());
         return !isTooLarge(kind, rung) && (!isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES)));
     }
 
-    private boolean isTooLarge(Class<?> kind, Rung rung) {
+    boolean isTooLarge(Class<?> kind, Rung rung) {
         return excesses.stream().anyMatch(known -> known.kind == kind && rung.isHarderThan(known.rung));
     }
 
@@ -127,6 +137,42 @@ final class ModeCluster {
 
     CoverBuilder newCover(Rung rung, Reads reads) {
         return newCover(rung, reads, lemmas);
+    }
+
+    /** Its interfaces show each {@code anytime} step. If one hid a fault, the opponent could have that again and again. */
+    CoverBuilder newGame(Rung rung, Reads reads, TimeProofs time) {
+        CoverBuilder builder = newCover(rung, Reads.allOf(List.of(reads, faults)));
+        builder.timeDivergesIn(time::timeDiverges);
+        return builder;
+    }
+
+    /** Returns a station's part of each input of another. */
+    List<Fires> eventsSentBy(int station) {
+        return boundaries.stream()
+                .flatMap(boundary -> boundary.inputs().stream())
+                .map(input -> Boundary.partOf(input, line, owner -> owner == station))
+                .filter(own -> !own.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    /** Proves when inputs come, once for each kind of paths and each state of the {@link #lemmas}. */
+    InputProofs inputProofs(InputProofs.@Nullable AllPaths paths, TimeProofs time) {
+        return inputProofs
+                .computeIfAbsent(Arrays.asList(paths, lemmas), _ -> Suppliers.memoize(() -> new InputProofs(this, time, paths)))
+                .get();
+    }
+
+    RunOutProofs runOutProofs(TimeProofs time) {
+        Fairness declared = board.questions().properties().stream()
+                .map(property -> property.claim().scope())
+                .filter(scope -> !scope.isLocal() && scope.hasFairness())
+                .map(ClaimScope::fairness)
+                .findFirst()
+                .orElse(Fairness.NONE);
+        return runOutProofs
+                .computeIfAbsent(lemmas, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declared)))
+                .get();
     }
 
     /** Begins a cover whose interfaces also show what a question reads. It is sure to be built. */

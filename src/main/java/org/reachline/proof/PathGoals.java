@@ -78,7 +78,7 @@ final class PathGoals {
         PathGoal goal = new PathGoal(
                 board,
                 body.isPresent() ? Kind.ALWAYS : Kind.AT_FIRST,
-                body.orElse(shared.formula()),
+                body.map(ClaimForms::withoutOtherWaysThanAPath).orElse(shared.formula()),
                 shared.scope(),
                 needs,
                 onlyDeclared);

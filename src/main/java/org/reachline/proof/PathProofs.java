@@ -33,8 +33,7 @@ final class PathProofs {
     /** The goals, each with the entries that were known to win when this pass began. */
     private final Map<PathGoal, BitSet> goals;
 
-    /** An interface for a game shows each {@code anytime} step. If it hid a fault, the opponent could have that again and again. */
-    private final Reads faults;
+    
 
     private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
     /** The goals for which a real run has been sought that shows them to fail, each with the stations that were exact. */
@@ -45,7 +44,7 @@ final class PathProofs {
         this.goals = goals;
         this.time = time;
         this.effort = effort;
-        faults = new Reads(List.of(), List.of(cluster.line.anytimeTransitions()));
+        
     }
 
     void prove() {
@@ -115,18 +114,18 @@ final class PathProofs {
         Cover cover = builder.build();
         cluster.ask(cover, new PathQuery(asked, rung.mostZones()), rung).ifPresent(proofs -> {
             for (int index = 0; index < open.size(); index++) {
-                open.get(index).addWinningEntries(modesOf(proofs.atEntry().get(2 * index + 1), cover));
+                open.get(index).addWinningEntries(cover.lineModesOf(proofs.atEntry().get(2 * index + 1)));
                 open.get(index)
                         .post(
-                                modesOf(proofs.everywhere().get(2 * index), cover),
-                                modesOf(proofs.atEntry().get(2 * index), cover),
+                                cover.lineModesOf(proofs.everywhere().get(2 * index)),
+                                cover.lineModesOf(proofs.atEntry().get(2 * index)),
                                 rung.words());
                 if (cluster.isWholeLine(rung)) {
                     refute(
                             rung,
                             reads,
                             open.get(index),
-                            modesOf(proofs.suspect().get(2 * index), cover));
+                            cover.lineModesOf(proofs.suspect().get(2 * index)));
                 }
             }
         });
@@ -155,20 +154,17 @@ final class PathProofs {
     }
 
     private CoverBuilder newCover(Rung rung, Reads reads, boolean withExits) {
-        CoverBuilder builder = cluster.newCover(rung, Reads.allOf(List.of(reads, faults)));
-        builder.timeDivergesIn(time::timeDiverges);
+        CoverBuilder builder = cluster.newGame(rung, reads, time);
+        if (effort.hasLemmas() && (!cluster.isWholeLine(rung) || !reads.equals(Reads.NOTHING))) {
+            cluster.inputProofs(null, time).addSurePaths(builder, rung);
+            if (withExits && rung.stations().equals(cluster.rungs.freezing)) {
+                cluster.runOutProofs(time).addSurePaths(builder);
+            }
+        }
         if (withExits) {
             builder.have(CoverBuilder.Switches.WITH_EXITS);
         }
         return builder;
-    }
-
-    private BitSet modesOf(BitSet coverModes, Cover cover) {
-        BitSet modes = new BitSet();
-        cluster.modes.stream()
-                .filter(mode -> coverModes.get(cover.modeOf(mode)))
-                .forEach(modes::set);
-        return modes;
     }
 
     private List<Fires> substitutesFor(Fires steps) {
@@ -197,7 +193,7 @@ final class PathProofs {
         return proofs.stream()
                 .flatMap(known -> IntStream.range(0, inputs.size())
                         .mapToObj(input -> inputs.get(input)
-                                .onlyIn(modesOf(known.everywhere().get(input), cover)::get)))
+                                .onlyIn(cover.lineModesOf(known.everywhere().get(input))::get)))
                 .filter(winning -> !winning.isEmpty())
                 .toList();
     }

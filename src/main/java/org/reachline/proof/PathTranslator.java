@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.stream.IntStream;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.BitSet;
@@ -22,7 +23,7 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /** Says a {@link PathGoal} in the terms of one cover, and adds to that the facts and signals which it needs. Use on one thread. */
 final class PathTranslator {
-    private static final StateFormula HAS_NO_PATH = StateFormula.not(StateFormula.existsGlobally(StateFormula.truth()));
+    
 
     private final ModeCluster cluster;
     private final CoverBuilder builder;
@@ -84,7 +85,7 @@ final class PathTranslator {
 
     private PathFormula translateAnew(StateFormula formula) {
         return switch (formula) {
-            case StateFormula.AllUntil _ when formula.equals(HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath());
+            case StateFormula.AllUntil _ when formula.equals(ClaimForms.HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath());
             case StateFormula.Marking marking -> factOf(marking.formulas());
             case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand));
             case StateFormula.And(List<StateFormula> operands) ->
@@ -140,9 +141,13 @@ final class PathTranslator {
     private PathFormula hasFairPath() {
         Fairness lines = goal.scope.fairness();
         PathFormula.FairSignals shown = FairLines.signalsIn(builder, lines);
+        List<Integer> unavoidable = IntStream.range(0, shown.rare().size())
+                .filter(index -> !FairLines.isAvoidable(lines.rare().get(index), lines, cluster.line))
+                .mapToObj(shown.rare()::get)
+                .toList();
         return shown.fair().size() == lines.fair().size()
                         && shown.rare().size() == lines.rare().size()
-                ? new PathFormula.HasFairPath(shown)
+                ? new PathFormula.HasFairPath(shown, unavoidable)
                 : new PathFormula.Unknown();
     }
 

@@ -1,5 +1,8 @@
 package org.reachline.proof;
 
+import org.reachline.proof.cover.CoverSearch;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,6 +36,11 @@ import org.reachline.walk.WalkSequels;
 final class Refuter {
     static final String WORDS = "a search along a failed proof";
 
+    /** A cluster in which so many searches have passed their budget gets no more. */
+    private static final int MOST_SEARCHES_IN_VAIN = 4;
+
+    private final Multiset<List<Integer>> tooLarge = ConcurrentHashMultiset.create();
+
     /** The budget of one search. */
     private final long mostWork;
 
@@ -58,10 +66,11 @@ final class Refuter {
 
     /** Seeks a real run that breaks a query, and posts all that it and walks after it show. */
     void seek(ModeCluster cluster, Rung rung, Reads reads, Poser poser) {
-        CoverBuilder builder = cluster.newCover(rung, reads);
+ if (!isAffordable(cluster)) { return; }
+ CoverBuilder builder = cluster.newCover(rung, reads);
         Function<Cover, BreakableQuery> query = poser.apply(builder);
         Cover cover = builder.build();
-        runs.explore(cover.net(), mostWork, search -> RunSearch.breaking(search, query.apply(cover)))
+        explore(cluster, cover, search -> RunSearch.breaking(search, query.apply(cover)))
                 .flatMap(run -> realRun(cluster, sightsOf(run, builder, cover), poser, false))
                 .ifPresent(moves -> locked(() -> {
                     sequels.get().goOnFrom(moves);
@@ -71,7 +80,8 @@ final class Refuter {
 
     /** Returns real moves to a state of one mode that looks like the end of a cover's run. */
     Optional<List<Move>> follow(ModeCluster cluster, CoverRun run, CoverBuilder builder, Cover cover, int mode) {
-        List<IntFunction<LineCondition>> sights = sightsOf(run, builder, cover);
+ if (!isAffordable(cluster)) { return Optional.empty(); }
+ List<IntFunction<LineCondition>> sights = sightsOf(run, builder, cover);
         IntFunction<LineCondition> last = sights.getLast();
         sights.add(own -> own == mode ? last.apply(own) : LineCondition.constant(false));
         return realRun(cluster, sights, _ -> _ -> new SafetyQuery(List.of(), new BitSet(), false, 1), true);
@@ -98,7 +108,7 @@ final class Refuter {
         RunSearch.Guide guide = new RunSearch.Guide(
                 sights.stream().map(sight -> builder.fact(sight, false)).toList(), endsAtLastSight);
         Cover whole = builder.build();
-        return runs.explore(whole.net(), mostWork, search -> RunSearch.breaking(search, query.apply(whole), guide))
+        return explore(cluster, whole, search -> RunSearch.breaking(search, query.apply(whole), guide))
                 .flatMap(run -> locked(() -> entries.get()
                         .pathTo(cluster.modes.get(run.visits().getFirst().mode()))
                         .flatMap(approach -> {
@@ -106,6 +116,18 @@ final class Refuter {
                             moves.addAll(builder.realMovesOf(run));
                             return RealRuns.edgesOf(moves, interpreter.get());
                         })));
+    }
+
+    private boolean isAffordable(ModeCluster cluster) {
+        return mostWork > 0 && tooLarge.count(cluster.modes) < MOST_SEARCHES_IN_VAIN;
+    }
+
+    private Optional<CoverRun> explore(ModeCluster cluster, Cover cover, Function<CoverSearch, Optional<CoverRun>> search) {
+        Optional<Optional<CoverRun>> ended = runs.explore(cover.net(), mostWork, search.andThen(Optional::of));
+        if (ended.isEmpty()) {
+            tooLarge.add(cluster.modes);
+        }
+        return ended.flatMap(run -> run);
     }
 
     private <T> T locked(Supplier<T> work) {

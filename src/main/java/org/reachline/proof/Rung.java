@@ -23,10 +23,12 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
 
     /** Whether a search on it is bound to pass its budget, if one on another has. */
     boolean isHarderThan(Rung other) {
-        return holdsAll(exact, other.exact)
-                && holdsAll(stations, other.stations)
-                && mostZones >= other.mostZones
-                && mostWork <= other.mostWork;
+        return hasAllOf(other) && mostZones >= other.mostZones && mostWork <= other.mostWork;
+    }
+
+    /** Whether it has each station of another, at least as exactly. */
+    boolean hasAllOf(Rung other) {
+        return holdsAll(exact, other.exact) && holdsAll(stations, other.stations);
     }
 
     private static boolean holdsAll(BitSet set, BitSet others) {

@@ -1,5 +1,10 @@
 package org.reachline.proof;
 
+import org.reachline.model.Transition;
+import java.util.HashSet;
+import org.reachline.model.StateFormula.Fires;
+import java.util.TreeMap;
+import java.util.Map;
 import static org.reachline.proof.cover.CoverQuery.MANY_ZONES;
 
 import java.util.ArrayList;
@@ -23,13 +28,20 @@ final class Rungs {
     final BitSet freezing = new BitSet();
 
     private final BitSet composite = new BitSet();
+ /** Those with two transitions that can replace each other. */
+ private final BitSet choosing = new BitSet();
+
     /** By station, those that its guards read, and those that send it events. */
     private final List<BitSet> reads;
 
     private final List<BitSet> drivers;
     final boolean timed;
 
-    Rungs(StationLine line, List<Integer> modes) {
+    private final StationLine line;
+ private final List<Integer> modes;
+
+ Rungs(StationLine line, List<Integer> modes) {
+ this.line = line; this.modes = modes;
         reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
         modes.stream().map(line::mode).forEach(this::add);
@@ -47,8 +59,13 @@ final class Rungs {
 
     private void add(ModeOfLine mode) {
         stations.or(mode.stations());
+        Set<List<?>> alike = new HashSet<>();
         for (int index = 0; index < mode.stationOf().length; index++) {
             int station = mode.stationOf()[index];
+            Transition transition = mode.net().transitions().get(index);
+            if (!transition.anytime() && !alike.add(List.of(transition.takes(), transition.guard(), transition.triggers()))) {
+                choosing.set(station);
+            }
             mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
             mode.net().transitions().get(index).triggers().stream()
                     .flatMap(List::stream)
@@ -78,7 +95,8 @@ final class Rungs {
         grow(own, List.of(reads, drivers), slices);
         grow(withFreezing, List.of(reads, drivers), slices);
         List<Rung> rungs = new ArrayList<>();
-        for (BitSet slice : slices) {
+ List<Rung> unreduced = new ArrayList<>();
+ for (BitSet slice : slices) {
             boolean alone = slice.equals(own);
             // A large slice mostly has more markings than the line, since nothing holds its inputs back.
             int most = alone || effort == Effort.ALL ? stations.cardinality() - 1 : (stations.cardinality() + 1) / 2;
@@ -88,9 +106,42 @@ final class Rungs {
                         words + (alone ? " alone" : " and the neighbours"), exact, slice, MANY_ZONES, effort.sliceWork);
                 rungs.add(rung);
                 rungs.add(rung.withZones(1));
+                if (effort.compareTo(Effort.LARGE_LINE) >= 0 && !compositeOf(slice).equals(compositeOf(exact))) {
+                    unreduced.add(new Rung(rung.words(), slice, slice, 1, effort.sliceWork));
+                }
+            } }
+ rungs.addAll(unreduced);
+ return rungs; }
+
+    /** Returns the slices on which an input may be shown to come. Each has one sender, with what its steps read, or all that it reads. A sender whose interface would hide a choice is exact. */
+    Set<Rung> slicesOfInput(int station, Fires senders, long mostWork) {
+        Map<Integer, BitSet> narrow = new TreeMap<>();
+        for (int mode : modes) {
+            for (int sender : senders.transitions().get(mode)) {
+                narrow.computeIfAbsent(line.mode(mode).stationOf()[sender], _ -> new BitSet())
+                        .or(line.mode(mode).guards().get(sender).readStations());
             }
         }
-        return rungs;
+        Set<Rung> slices = new LinkedHashSet<>(); narrow.forEach((sender, read) -> Stream.of(read, withThoseReadBy(sender)).forEach(some -> {
+            BitSet slice = (BitSet) some.clone();
+            slice.set(sender);
+            slice.set(station);
+            slice.or(freezing);
+            BitSet exact = new BitSet();
+            exact.set(sender, choosing.get(sender) && composite.get(sender));
+            slices.add(new Rung("", exact, slice, 1, mostWork));
+        }));
+        return slices;
+    }
+
+    BitSet withThoseReadBy(int station) {
+        BitSet own = (BitSet) reads.get(station).clone();
+        own.set(station);
+        return own;
+    }
+
+    BitSet withDriversOf(BitSet some) {
+        return withNeighbours(some, List.of(drivers));
     }
 
     private static void grow(BitSet own, List<List<BitSet>> relations, Set<BitSet> slices) {
@@ -113,7 +164,7 @@ final class Rungs {
         if (effort.lineWork > 0 && (timed || !composite.isEmpty())) {
             rungs.add(line(new BitSet(), 1, effort.lineWork));
             if (compositeOf(own).cardinality() == 1) {
-                rungs.add(line(compositeOf(own), 1, Math.min(effort.lineWork, 10 * Effort.LINE.lineWork)));
+                rungs.add(line(compositeOf(own), 1, Math.min(effort.lineWork, 10 * Effort.LARGE_LINE.lineWork)));
             }
         } else if (effort.lineWork > 0) {
             rungs.add(line(new BitSet(), MANY_ZONES, Effort.SLICES.sliceWork));

@@ -1,7 +1,6 @@
 package org.reachline.proof;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ final class SafetyDuties {
     }
 
     private Fires none() {
-        return new Fires(new ArrayList<>(Collections.nCopies(line.modes().size(), List.of())));
+        return new Fires(new ArrayList<>(line.noTransitions().transitions()));
     }
 
     /** Returns those that together pass a question, or nothing if it is of another kind. */

@@ -1,5 +1,7 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.LineSwitch;
+import java.util.stream.Collectors;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.base.Functions;
@@ -79,7 +81,7 @@ final class WaitProof {
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);
         // A wait that needs an operator has no bound, and it costs much to find that out on a whole line.
         if (effort != Effort.SLICES && !family.fairness().fair().isEmpty()) {
-            rungs.forEach(this::proveEnding);
+            rungs.forEach(rung -> proveEnding(rung, effort, time));
         }
         for (Rung rung : rungs) {
             int zones = Math.max(ZONES_INSIDE, MORE_ZONES * rung.mostZones());
@@ -90,7 +92,7 @@ final class WaitProof {
                 bound(rung, MORE_ZONES * zones, false);
             }
         }
-        rungs.forEach(this::proveEnding);
+        rungs.forEach(rung -> proveEnding(rung, effort, time));
     }
 
     private Claim.LeadsTo claimOf(int property) {
@@ -154,14 +156,17 @@ final class WaitProof {
         return claimOf(property).least() != Claim.LeadsTo.NO_LEAST && !shortest.containsKey(property);
     }
 
-    private void proveEnding(Rung rung) {
+    private void proveEnding(Rung rung, Effort effort, TimeProofs time) {
         List<Integer> left = open(index -> lacksEnd(index) && claimOf(index).limit() == Claim.LeadsTo.NO_LIMIT);
         if (left.isEmpty() || !cluster.mayFit(PathQuery.class, rung)) {
             return;
         }
         CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, family.fairness()));
-        PathFormula formula =
-                new PathFormula.WaitsEnd(sidesIn(builder, left), FairLines.signalsIn(builder, family.fairness()));
+        PathFormula.FairSignals lines = FairLines.signalsIn(builder, family.fairness());
+        if (effort.hasLemmas() && !cluster.isWholeLine(rung)) {
+            lines = cluster.inputProofs(pathsOfWaits(), time).withLemmas(lines, builder, rung);
+        }
+        PathFormula formula = new PathFormula.WaitsEnd(sidesIn(builder, left), lines);
         Cover cover = builder.build();
         Optional<PathQuery.Proofs> proofs =
                 cluster.ask(cover, new PathQuery(List.of(new PathQuery.Asked(formula, true)), rung.mostZones()), rung);
@@ -175,6 +180,14 @@ final class WaitProof {
             }
         }
         post();
+    }
+
+    private InputProofs.AllPaths pathsOfWaits() {
+        Set<LineSwitch> carrying = cluster.modes.stream()
+                .flatMap(mode -> line.switchesFrom(mode).stream())
+                .filter(family::carries)
+                .collect(Collectors.toSet());
+        return new InputProofs.AllPaths(family.fairness(), carrying, !family.isLocal());
     }
 
     private void post() {

@@ -1,5 +1,9 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.Station;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -16,11 +20,12 @@ import org.reachline.proof.line.StationLine;
  * between them.
  *
  * <p>Such a path ends up in one strongly connected part of the modes. There it is a path of one {@link UnitedNet}, if no switch that keeps
- * nothing can come again and again, and no station that a switch starts afresh can then move at once.
+ * nothing can come again and again, and no station that a switch starts afresh can then move at once. One thread uses it at a time.
  */
 final class ZenoProof {
     private final StationLine line;
     private final List<Fires> rare;
+    private final Map<List<Integer>, UnitedNet> nets = new HashMap<>();
 
     /** @param rare only those paths count that fire these transitions finitely often */
     ZenoProof(StationLine line, List<Fires> rare) {
@@ -33,25 +38,35 @@ final class ZenoProof {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
         List<LineSwitch> recurring = keeping.stream()
-                .filter(change -> mayFollowAtOnce(change, keeping))
+                .filter(change -> mayRecur(change, keeping))
                 .toList();
         return !mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))
                 && StrongParts.of(graphOf(modes, recurring)).stream()
                         .allMatch(part -> areRuledOutWithin(part, recurring));
     }
 
-    /** False if a switch waits for a station that each of some switches into its source starts afresh, and that needs time to get there. */
-    boolean mayFollowAtOnce(LineSwitch change, List<LineSwitch> earlier) {
+    /**
+     * Whether a switch may come again in the same instant, on a loop of some switches. It cannot if it waits for a station that needs time to get
+     * there, and that it does not keep itself, or that none of the switches into its source keeps.
+     */
+    boolean mayRecur(LineSwitch change, List<LineSwitch> loop) {
+        Predicate<Station> comesAfresh =
+                station -> loop.stream().noneMatch(other -> other.target() == change.source() && other.keeps(station));
+        List<Integer> modes = loop.stream().map(LineSwitch::target).distinct().toList();
+        return mayOpenAtOnce(change, comesAfresh, List.of(change.source()))
+                && mayOpenAtOnce(change, station -> !change.keeps(station), modes);
+    }
+
+    private boolean mayOpenAtOnce(LineSwitch change, Predicate<Station> isStarted, List<Integer> modes) {
         BitSet started = new BitSet();
         change.guard().readStations().stream()
                 .mapToObj(line.stations()::get)
-                .filter(station ->
-                        earlier.stream().noneMatch(other -> other.target() == change.source() && other.keeps(station)))
+                .filter(isStarted)
                 .forEach(station -> started.or(station.places()));
         if (started.isEmpty()) {
             return true;
         }
-        UnitedNet net = new UnitedNet(line, List.of(change.source()), rare);
+        UnitedNet net = nets.computeIfAbsent(modes, _ -> new UnitedNet(line, modes, rare));
         return net.afterStartOf(started, net.undelayed())
                 .mayBe(true, change.guard().whole());
     }

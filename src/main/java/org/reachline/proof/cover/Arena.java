@@ -16,6 +16,7 @@ final class Arena {
     final CoverGraph graph;
     final CoverSearch search;
     final BitSet reached = new BitSet();
+ final int reachedCount;
 
     /** The markings in which time cannot pass without end. */
     final BitSet limited = new BitSet();
@@ -41,9 +42,7 @@ final class Arena {
         void accept(int member, int marking);
     }
 
-    interface MemberTest {
-        boolean test(int member, int marking);
-    }
+    
 
     Arena(CoverGraph graph, CoverSearch search) {
         this.graph = graph;
@@ -55,7 +54,8 @@ final class Arena {
                 noteBounds(marking, zones);
             }
         }
-        firstSource = search.memory().newInts(graph.size() + 2L);
+        reachedCount = reached.cardinality();
+ firstSource = search.memory().newInts(graph.size() + 2L);
         sources = search.memory().newInts(graph.firstEdge(graph.size()));
         renamings = search.memory().newInts(graph.symmetry.isTrivial() ? 0 : sources.length);
         for (int edge = 0; edge < sources.length; edge++) {
@@ -173,36 +173,23 @@ final class Arena {
     /** Does the same with one set of each kind for each member of an orbit. */
     List<BitSet> reaching(Orbit<?> orbit, List<BitSet> goals, List<BitSet> through, IntPredicate edges) {
         List<BitSet> found = goals.stream().map(some -> (BitSet) some.clone()).toList();
-        spread(
-                orbit,
-                found,
-                goals,
-                (member, source) -> through.get(member).get(source)
-                        && anyEdge(
-                                source,
-                                edge -> isTaken(edge)
-                                        && found.get(orbit.after(graph.renaming(edge), member))
-                                                .get(graph.knownTarget(edge))
-                                        && edges.test(edge)));
-        return found;
-    }
-
-    /**
-     * Adds to a set each marking that passes a test once a successor is in it, beginning at some that are in it already. There is a set for
-     * each member of an orbit.
-     */
-    void spread(Orbit<?> orbit, List<BitSet> sets, List<BitSet> added, MemberTest joins) {
         IntArrayList pending = new IntArrayList();
         MemberAction tryToJoin = (member, source) -> {
-            if (!sets.get(member).get(source) && joins.test(member, source)) {
-                sets.get(member).set(source);
+            if (!found.get(member).get(source)
+                    && through.get(member).get(source)
+                    && anyEdge(
+                            source,
+                            edge -> isTaken(edge)
+                                    && found.get(orbit.after(graph.renaming(edge), member)).get(graph.knownTarget(edge))
+                                    && edges.test(edge))) {
+                found.get(member).set(source);
                 pending.push(source);
                 pending.push(member);
             }
         };
         long visits = 0;
-        for (int member = 0; member < added.size(); member++) {
-            BitSet own = (BitSet) added.get(member).clone();
+        for (int member = 0; member < goals.size(); member++) {
+            BitSet own = goals.get(member);
             for (int marking = own.nextSetBit(0); marking >= 0; marking = own.nextSetBit(marking + 1)) {
                 forEachSource(orbit, member, marking, tryToJoin);
                 for (visits++; !pending.isEmpty(); visits++) {
@@ -211,5 +198,6 @@ final class Arena {
             }
         }
         search.spend(visits);
+        return found;
     }
 }

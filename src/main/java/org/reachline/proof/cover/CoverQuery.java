@@ -4,7 +4,7 @@ package org.reachline.proof.cover;
  * What a search of a cover is to find out. It names facts, signals and marks by their indexes in the net, and {@link #NONE} stands for
  * none. Its answer depends on it and the net alone.
  */
-public sealed interface CoverQuery<A> permits SafetyQuery, WaitQuery, InterfaceQuery, PathQuery {
+public sealed interface CoverQuery<A> permits SafetyQuery, WaitQuery, InterfaceQuery, PathQuery, RegionQuery {
     int NONE = -1;
 
     /** The most zones of a marking in a search that is to be exact as far as that is cheap. */

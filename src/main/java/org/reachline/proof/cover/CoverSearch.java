@@ -87,10 +87,14 @@ public final class CoverSearch {
 
     /** Returns a graph in which one marking stands for all that differ by an exchange of equal parts, if the search may become large. */
     CoverGraph newSortedGraph(long horizon, CoverStructure.Fixed fixed) {
-        return newGraph(horizon, mostWork < WORK_FOR_SYMMETRY ? List.of() : CoverStructure.swapsOf(net, fixed));
+        return newGraph(horizon, findSwaps(fixed));
     }
 
-    private CoverGraph newGraph(long horizon, List<CoverRenaming> swaps) {
+    List<CoverRenaming> findSwaps(CoverStructure.Fixed fixed) {
+        return mostWork < WORK_FOR_SYMMETRY ? List.of() : CoverStructure.swapsOf(net, fixed);
+    }
+
+    CoverGraph newGraph(long horizon, List<CoverRenaming> swaps) {
         graph = new CoverGraph(net, new ClockPlaces(net, horizon), new Symmetry(net, swaps), memory);
         return graph;
     }

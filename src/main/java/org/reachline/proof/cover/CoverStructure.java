@@ -46,6 +46,7 @@ final class CoverStructure {
         IntStream.range(0, modes.length)
                 .forEach(mode -> addMode(modes[mode], net.modes().get(mode)));
         net.switches().forEach(this::addSwitch);
+ net.surePaths().forEach(this::addSurePath);
     }
 
     static List<CoverRenaming> swapsOf(CoverNet net, Fixed fixed) {
@@ -207,6 +208,16 @@ final class CoverStructure {
             addFormula(part(vertex, "surely open"), surelyOpen);
             kept.stream().forEach(place -> link(vertex, places[place], "kept"));
             keptClocks.stream().forEach(place -> link(vertex, places[place], "kept clock"));
+        }
+    }
+
+    private void addSurePath(SurePath whole) {
+        if (whole instanceof SurePath(int region, int signal, int opens, int operators)) {
+            int vertex = part(facts[region], "sure path", opens);
+            link(vertex, signals[operators], "operators");
+            if (signal != CoverQuery.NONE) {
+                link(vertex, signals[signal], "goal");
+            }
         }
     }
 

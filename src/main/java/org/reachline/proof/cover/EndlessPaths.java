@@ -1,5 +1,7 @@
 package org.reachline.proof.cover;
 
+import org.reachline.proof.cover.PathFormula.Inevitable;
+import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -18,10 +20,15 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
  * again at the rest. Use once, on one thread.
  */
 final class EndlessPaths {
+    /** The markings and the edges that such a path may meet infinitely often. */
+    final BitSet divergent = new BitSet();
+
+    final BitSet repeating = new BitSet();
+
     private final Arena arena;
     private final CoverGraph graph;
     private final FairSignals fairness;
-    /** The edges that a path may take infinitely often. */
+    /** The edges that are not yet ruled out from repeating. */
     private final BitSet recurring = new BitSet();
 
     private EndlessPaths(Arena arena, FairSignals fairness) {
@@ -39,10 +46,18 @@ final class EndlessPaths {
         EndlessPaths paths = new EndlessPaths(arena, fairness);
         among.stream().forEach(marking -> paths.addEdges(marking, edges));
         BitSet endless = paths.cyclesOf(among, instant);
-        endless.or(paths.divergentParts(among));
+        paths.findDivergentParts(among);
+        endless.or(paths.divergent);
         endless.or(ends);
         endless.and(among);
         return arena.reaching(endless, among, edges);
+    }
+
+    static EndlessPaths among(Arena arena, BitSet markings, IntPredicate edges, FairSignals fairness) {
+        EndlessPaths paths = new EndlessPaths(arena, fairness);
+        markings.stream().forEach(marking -> paths.addEdges(marking, edges));
+        paths.findDivergentParts(markings);
+        return paths;
     }
 
     private void addEdges(int marking, IntPredicate edges) {
@@ -68,8 +83,7 @@ final class EndlessPaths {
         return onCycles;
     }
 
-    private BitSet divergentParts(BitSet among) {
-        BitSet divergent = new BitSet();
+    private void findDivergentParts(BitSet among) {
         Deque<Set<Integer>> parts =
                 new ArrayDeque<>(partsOf(among.stream().boxed().toList(), among::get, _ -> true));
         while (!parts.isEmpty()) {
@@ -80,10 +94,13 @@ final class EndlessPaths {
                     .filter(signal ->
                             inner.intStream().noneMatch(edge -> graph.move(edge).has(signal)))
                     .toList();
+            List<Inevitable> overdue = fairness.lemmas().stream()
+                    .filter(lemma -> inner.intStream().noneMatch(edge -> graph.move(edge).has(lemma.signal())))
+                    .toList();
             BitSet restarted = new BitSet();
             inner.forEach(edge -> restarted.or(graph.move(edge).restarts()));
             Set<Integer> rest = Set.copyOf(part.stream()
-                    .filter(marking -> !outrunsBound(marking, restarted) && !surelyCanFire(marking, missed, restarted))
+                    .filter(marking -> !hasIdleClock(marking, arena.boundedIn, restarted) && overdue.stream().noneMatch(lemma -> graph.holds(lemma.region(), marking)) && !surelyCanFire(marking, missed, restarted))
                     .toList());
             boolean lostEdges = false;
             for (int marking : rest) {
@@ -91,11 +108,17 @@ final class EndlessPaths {
             }
             if (rest.size() < part.size() || lostEdges) {
                 parts.addAll(partsOf(List.copyOf(rest), rest::contains, _ -> true));
-            } else if (part.stream().anyMatch(marking -> !graph.deadlines(marking).urgent)) {
+            } else if (letsTimeDiverge(part, restarted)) {
                 part.forEach(divergent::set);
+                inner.forEach(repeating::set);
             }
         }
-        return divergent;
+    }
+
+    /** Whether time passes in some marking of a part that no clock stops for good. */
+    private boolean letsTimeDiverge(Set<Integer> part, BitSet restarted) {
+        return part.stream()
+                .anyMatch(marking -> !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
     }
 
     private IntArrayList innerEdges(Set<Integer> part) {
@@ -110,10 +133,10 @@ final class EndlessPaths {
         return inner;
     }
 
-    private boolean outrunsBound(int marking, BitSet restarted) {
+    /** Whether a marking is in the set of some place whose clock does not restart. */
+ private boolean hasIdleClock(int marking, Map<Integer, BitSet> byPlace, BitSet restarted) {
         for (int place : graph.deadlines(marking).places) {
-            BitSet bounded = arena.boundedIn.get(place);
-            if (bounded != null && bounded.get(marking) && !restarted.get(place)) {
+            BitSet own = byPlace.get(place); if (own != null && own.get(marking) && !restarted.get(place)) {
                 return true;
             }
         }

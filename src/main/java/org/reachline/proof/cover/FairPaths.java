@@ -17,10 +17,10 @@ final class FairPaths {
     private FairPaths() {}
 
     /** Returns markings from all of whose real states there is one. The signals are those of all the model's lines. */
-    static BitSet from(Arena arena, FairSignals lines, boolean switching) {
+    static BitSet from(Arena arena, FairSignals lines, List<Integer> unavoidable, boolean switching) {
         CoverGraph graph = arena.graph;
         BitSet doubtful = arena.where(marking -> (!switching && graph.mayBeFrozen(marking))
-                || arena.anyEdge(marking, edge -> isDoubtful(arena, marking, edge, lines)));
+                || arena.anyEdge(marking, edge -> isDoubtful(arena, marking, edge, lines, unavoidable)));
         MutableGraph<Integer> urgent =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
         arena.reached.stream()
@@ -37,14 +37,14 @@ final class FairPaths {
     }
 
     /** Whether the path may have to take an edge that is rare, or that leaves the cover. */
-    private static boolean isDoubtful(Arena arena, int marking, int edge, FairSignals lines) {
+    private static boolean isDoubtful(Arena arena, int marking, int edge, FairSignals lines, List<Integer> unavoidable) {
         CoverMove move = arena.graph.move(edge);
         if (move.isUrgentSwitch()) {
             return move.isExit();
         }
         return arena.isTaken(edge)
                 && hasAny(move, lines.rare())
-                && (hasAny(move, lines.fair()) || (move.natural() && !hasRival(arena, marking, move, lines)));
+                && (hasAny(move, lines.fair()) || (move.natural() && hasAny(move, unavoidable) && !hasRival(arena, marking, move, lines)));
     }
 
     private static boolean hasRival(Arena arena, int marking, CoverMove rare, FairSignals lines) {

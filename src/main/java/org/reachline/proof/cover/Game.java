@@ -10,14 +10,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.PathFormula.CanReach;
 
 /**
  * Finds markings of a cover from each of whose real states some real path reaches a goal. A cover has more paths than the model, so a path in
- * it shows nothing. A <i>prover</i> must win against an opponent who decides all that the cover does not know. It has two ways.
+ * it shows nothing. A <i>prover</i> must win against an opponent who decides all that the cover does not know. It has three ways.
  *
  * <ul>
  *   <li>It takes a sure option or switch at once.
@@ -25,36 +22,29 @@ import org.reachline.proof.cover.PathFormula.CanReach;
  *       and the group of each step, and the prover a step within that group. Time diverges on such a run. So the run must leave any set
  *       of markings in which one clock has a bound and does not restart. If an operator's step waits for that clock, the prover takes it
  *       once the clock has come so far.
+ *   <li>It follows a {@link SurePath}, whose steps the opponent picks.
  * </ul>
  *
- * <p>Edges rename their targets, so it plays for all renamings of the goal at once, and follows the clock through them. Use once, on one thread.
+ * <p>Edges rename their targets, so it plays for all renamings of the goal at once. Use once, on one thread.
  */
 final class Game {
-    private final Arena arena;
-    private final CoverGraph graph;
-    private final Orbit<CanReach> goals;
-    private final boolean switching;
-    private final IntPredicate isSure;
-    private final IntPredicate isSureAndNatural;
+    final Arena arena;
+    final Orbit<CanReach> goals;
+    final boolean switching;
 
     /** By goal. */
-    private final List<BitSet> through;
+    final List<BitSet> through;
 
+    final List<BitSet> won;
+
+    /** Each goal and marking that has been won, in that order. */
+    final IntArrayList gains = new IntArrayList();
+
+    private final CoverGraph graph;
     private final int[][] signals;
-    private final List<BitSet> won;
 
-    /** While sets are tried, each one's markings, and its goal and clock. */
-    private List<BitSet> held = List.of();
-
-    private @Nullable Orbit<Hold> holds;
-
-    /** The goal that the tests of edges are about, and its index among the holds while there are any. */
-    private int goal;
-
-    private int hold;
-
-    /** A goal, and the place whose clock forces a run out of a set. */
-    private record Hold(int goal, int place) {}
+    /** Tells the {@code anytime} steps that the prover may take. */
+    private IntPredicate isAllowed = _ -> true;
 
     /** @param surely gives the markings in which an operand surely holds */
     Game(Arena arena, Orbit<CanReach> goals, Function<PathFormula, BitSet> surely, boolean switching) {
@@ -62,8 +52,6 @@ final class Game {
         this.goals = goals;
         this.switching = switching;
         graph = arena.graph;
-        isSure = graph::isSure;
-        isSureAndNatural = edge -> graph.isSure(edge) && graph.move(edge).natural();
         through = goals.members.stream().map(CanReach::through).map(surely).toList();
         signals = goals.members.stream()
                 .map(member -> Ints.toArray(member.signals()))
@@ -73,51 +61,96 @@ final class Game {
                 .toList();
     }
 
-    private Orbit<Hold> holdsOf(Hold first) {
-        return new Orbit<>(
-                graph.symmetry,
-                first,
-                (renaming, own) -> new Hold(
-                        goals.indexOf(renaming.of(goals.members.get(own.goal))), renaming.places()[own.place]));
-    }
-
     /** Returns the markings for each goal. */
     List<BitSet> solve() {
-        IntStream.range(0, goals.size())
-                .forEach(member -> won.get(member).or(arena.where(marking -> winsByOneMove(member, marking))));
-        arena.spread(goals, won, won, this::winsByOneMove);
-        List<Orbit<Hold>> orbits = allHolds();
-        for (boolean gaining = true; gaining && !isAllWon(); ) {
-            gaining = false;
-            for (Orbit<Hold> some : orbits) {
-                List<BitSet> forced = forcedOutBy(some);
-                if (!forced.stream().allMatch(BitSet::isEmpty)) {
-                    IntStream.range(0, goals.size())
-                            .forEach(member -> won.get(member).or(forced.get(member)));
-                    arena.spread(goals, won, forced, this::winsByOneMove);
-                    gaining = true;
-                }
-            }
-        }
+        play(graph.net.surePaths());
         return won;
     }
 
-    private boolean isAllWon() {
-        return won.stream().allMatch(own -> own.cardinality() == arena.reached.cardinality());
-    }
-
-    private List<Orbit<Hold>> allHolds() {
-        List<Orbit<Hold>> orbits = new ArrayList<>();
-        Set<Hold> seen = new HashSet<>();
-        for (int place : Sets.union(arena.stoppedBy.keySet(), arena.waitingOn.keySet())) {
-            for (int member = 0; member < goals.size(); member++) {
-                if (!seen.contains(new Hold(member, place))) {
-                    orbits.add(holdsOf(new Hold(member, place)));
-                    seen.addAll(orbits.getLast().members);
+    /**
+     * Plays with no {@code anytime} step but those with some signals, and with the cover's sure paths. It adopts each only once that wins more.
+     *
+     * @return the indexes of those that it has adopted, with the paths counted first
+     */
+    BitSet solveSparingly(List<Integer> operators) {
+        List<SurePath> paths = graph.net.surePaths();
+        BitSet adopted = new BitSet();
+        isAllowed = edge -> adopted.stream()
+                .anyMatch(index -> index >= paths.size() && graph.move(edge).has(operators.get(index - paths.size())));
+        play(List.of());
+        for (int before = -1; before != adopted.cardinality(); ) {
+            before = adopted.cardinality();
+            for (int index = 0; index < paths.size() + operators.size() && !isAllWon(); index++) {
+                if (!adopted.get(index)) {
+                    int gained = gains.size();
+                    adopted.set(index);
+                    play(adopted.get(0, paths.size()).stream().mapToObj(paths::get).toList());
+                    adopted.set(index, gains.size() > gained);
                 }
             }
         }
-        return orbits;
+        return adopted;
+    }
+
+    private void play(List<SurePath> paths) {
+        for (int goal = 0; goal < goals.size(); goal++) {
+            int own = goal;
+            arena.where(marking -> !won.get(own).get(marking) && winsByOneMove(own, marking)).stream()
+                    .forEach(marking -> win(own, marking));
+        }
+        List<ForcedRuns> ways = waysWith(paths);
+        for (int before = -1; before != gains.size(); ) {
+            before = gains.size();
+            for (int way = 0; way < ways.size() && !isAllWon(); way++) {
+                ways.get(way).advance();
+            }
+        }
+    }
+
+    private boolean isAllWon() {
+        return won.stream().allMatch(own -> own.cardinality() == arena.reachedCount);
+    }
+
+    private List<ForcedRuns> waysWith(List<SurePath> paths) {
+        List<ForcedRuns.Way> all = new ArrayList<>();
+        for (int goal = 0; goal < goals.size(); goal++) {
+            for (int place : Sets.union(arena.stoppedBy.keySet(), arena.waitingOn.keySet())) {
+                all.add(new ForcedRuns.Way(goal, place, null));
+            }
+            for (SurePath path : paths) {
+                all.add(new ForcedRuns.Way(goal, CoverQuery.NONE, path));
+            }
+        }
+        List<ForcedRuns> ways = new ArrayList<>();
+        Set<ForcedRuns.Way> seen = new HashSet<>();
+        for (ForcedRuns.Way way : all) {
+            if (!seen.contains(way)) {
+                ways.add(new ForcedRuns(this, way));
+                seen.addAll(ways.getLast().ways.members);
+            }
+        }
+        return ways;
+    }
+
+    /** Notes that a marking is won, and so is each that then wins by one move. */
+    void win(int goal, int marking) {
+        int next = gains.size();
+        note(goal, marking);
+        for (; next < gains.size(); next += 2) {
+            arena.forEachSource(goals, gains.getInt(next), gains.getInt(next + 1), (own, source) -> {
+                if (!won.get(own).get(source) && winsByOneMove(own, source)) {
+                    note(own, source);
+                }
+            });
+        }
+    }
+
+    private void note(int goal, int marking) {
+        if (!won.get(goal).get(marking)) {
+            won.get(goal).set(marking);
+            gains.add(goal);
+            gains.add(marking);
+        }
     }
 
     /** Whether each group of a marking's steps with a signal has a step that wins. It is asked once the game for a single goal is solved. */
@@ -126,90 +159,44 @@ final class Game {
                 marking,
                 graph.firstEdge(marking),
                 graph.firstEdge(marking + 1),
-                edge -> graph.move(edge).has(signal));
+                edge -> graph.move(edge).has(signal),
+                edge -> wins(0, edge));
     }
 
-    private boolean winsByOneMove(int member, int marking) {
-        goal = member;
+    private boolean winsByOneMove(int goal, int marking) {
+        IntPredicate wins = edge -> wins(goal, edge);
         return through.get(goal).get(marking)
-                && (hasWinningOption(marking, isSure)
-                        || hasWinningSwitch(marking)
-                        || (arena.limited.get(marking) && runsByItself(marking) && eachNaturalGroupWins(marking)));
+                && (hasWinningOption(marking, graph::isSure, wins)
+                        || (switching && arena.anyEdge(marking, edge -> graph.isSure(edge) && switchWins(goal, edge)))
+                        || (arena.limited.get(marking)
+                                && runsByItself(marking)
+                                && eachNaturalGroupWins(marking, wins)));
     }
 
-    private boolean runsByItself(int marking) {
+    boolean runsByItself(int marking) {
         return !graph.mayBeFrozen(marking)
                 && graph.net.modes().get(graph.mode(marking)).timeDiverges();
     }
 
-    /** Returns for each goal the largest set of further markings that a run stays in, without restarting one clock, until it wins. */
-    private List<BitSet> forcedOutBy(Orbit<Hold> some) {
-        holds = some;
-        held = some.members.stream().map(this::candidatesOf).toList();
-        IntArrayList dropped = new IntArrayList();
-        Arena.MemberAction dropUnlessHeld = (member, marking) -> {
-            if (held.get(member).get(marking) && !isHeld(some.members.get(member), member, marking)) {
-                held.get(member).clear(marking);
-                dropped.push(marking);
-                dropped.push(member);
-            }
-        };
-        for (int member = 0; member < some.size(); member++) {
-            BitSet own = held.get(member);
-            arena.search.spend(own.cardinality());
-            for (int marking = own.nextSetBit(0); marking >= 0; marking = own.nextSetBit(marking + 1)) {
-                dropUnlessHeld.accept(member, marking);
-            }
-        }
-        while (!dropped.isEmpty()) {
-            arena.forEachSource(some, dropped.popInt(), dropped.popInt(), dropUnlessHeld);
-        }
-        holds = null;
-        List<BitSet> forced = Stream.generate(BitSet::new).limit(goals.size()).toList();
-        IntStream.range(0, some.size())
-                .forEach(member -> forced.get(some.members.get(member).goal).or(held.get(member)));
-        return forced;
-    }
-
-    private BitSet candidatesOf(Hold own) {
-        BitSet candidates =
-                (BitSet) arena.stoppedBy.getOrDefault(own.place, new BitSet()).clone();
-        candidates.or(arena.waitingOn.getOrDefault(own.place, new BitSet()));
-        candidates.and(through.get(own.goal));
-        candidates.andNot(won.get(own.goal));
-        return candidates;
-    }
-
-    private boolean isHeld(Hold own, int index, int marking) {
-        goal = own.goal;
-        hold = index;
-        BitSet stopped = arena.stoppedBy.get(own.place);
-        return runsByItself(marking)
-                && (eachNaturalGroupWins(marking) || hasWinningOption(marking, isSureAndNatural))
-                && ((stopped != null && stopped.get(marking))
-                        || hasWinningOption(
-                                marking,
-                                edge -> graph.isLate(edge) && graph.move(edge).waitsOn() == own.place));
-    }
-
-    private boolean eachNaturalGroupWins(int marking) {
+    boolean eachNaturalGroupWins(int marking, IntPredicate wins) {
         return eachGroupWins(
                 marking,
                 graph.firstEdge(marking),
                 graph.firstEdge(marking + 1),
-                edge -> graph.move(edge).natural());
+                edge -> graph.move(edge).natural(),
+                wins);
     }
 
-    private boolean hasWinningOption(int marking, IntPredicate usable) {
+    boolean hasWinningOption(int marking, IntPredicate usable, IntPredicate wins) {
         int last = graph.firstEdge(marking + 1);
         for (int edge = graph.firstEdge(marking), end; edge < last; edge = end) {
-            CoverMove move = graph.move(edge);
             end = edge + 1;
-            if (usable.test(edge) && move.change() == null) {
+            if (usable.test(edge) && graph.move(edge).change() == null) {
+                CoverMove move = graph.move(edge);
                 while (end < last && graph.move(end).option() == move.option()) {
                     end++;
                 }
-                if (eachGroupWins(marking, edge, end, _ -> true)) {
+                if ((move.natural() || isAllowed.test(edge)) && eachGroupWins(marking, edge, end, _ -> true, wins)) {
                     return true;
                 }
             }
@@ -217,22 +204,18 @@ final class Game {
         return false;
     }
 
-    private boolean hasWinningSwitch(int marking) {
+    /** Whether an edge is a switch behind which a goal is won. */
+    boolean switchWins(int goal, int edge) {
+        CoverSwitch change = graph.move(edge).change();
+        if (change == null || change.target() != CoverSwitch.EXIT) {
+            return change != null && arena.isTaken(edge) && wins(goal, edge);
+        }
         int winningExits = goals.members.get(goal).winningExits();
-        return switching
-                && arena.anyEdge(marking, edge -> {
-                    CoverSwitch change = graph.move(edge).change();
-                    if (change == null || !graph.isSure(edge)) {
-                        return false;
-                    }
-                    return change.target() == CoverSwitch.EXIT
-                            ? winningExits != CoverQuery.NONE && change.marks().get(winningExits)
-                            : arena.isTaken(edge) && leadsToWon(edge);
-                });
+        return winningExits != CoverQuery.NONE && change.marks().get(winningExits);
     }
 
     /** Looks at the groups among some edges in which the opponent has a taken edge to pick. */
-    private boolean eachGroupWins(int marking, int first, int last, IntPredicate opponents) {
+    private boolean eachGroupWins(int marking, int first, int last, IntPredicate opponents, IntPredicate winning) {
         for (int edge = first; edge < last; ) {
             int end = arena.endOfGroup(marking, edge);
             boolean picked = false;
@@ -240,7 +223,7 @@ final class Game {
             for (; edge < end; edge++) {
                 if (arena.isTaken(edge)) {
                     picked |= opponents.test(edge);
-                    wins |= wins(edge);
+                    wins = wins || winning.test(edge);
                 }
             }
             if (picked && !wins) {
@@ -250,23 +233,16 @@ final class Game {
         return true;
     }
 
-    private boolean wins(int edge) {
-        CoverMove move = graph.move(edge);
-        if (leadsToWon(edge)
-                || (holds != null
-                        && held.get(holds.after(graph.renaming(edge), hold)).get(graph.knownTarget(edge))
-                        && !move.restarts().get(holds.members.get(hold).place))) {
+    /** Whether a taken edge reaches a goal, or a marking from which that is won. */
+    boolean wins(int goal, int edge) {
+        if (won.get(goals.after(graph.renaming(edge), goal)).get(graph.knownTarget(edge))) {
             return true;
         }
         for (int signal : signals[goal]) {
-            if (move.has(signal)) {
+            if (graph.move(edge).has(signal)) {
                 return true;
             }
         }
         return false;
-    }
-
-    private boolean leadsToWon(int edge) {
-        return won.get(goals.after(graph.renaming(edge), goal)).get(graph.knownTarget(edge));
     }
 }

@@ -1,5 +1,8 @@
 package org.reachline.proof.cover;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,8 +18,10 @@ import org.reachline.model.ordering.Orders;
  * it leads to, so whoever follows one member along a path must change to another there. One thread uses it at a time.
  */
 final class Orbit<T> {
-    /** The first is the thing itself. */
-    final List<T> members = new ArrayList<>();
+    private static final int MOST_MEMBERS = 5_000;
+
+ /** The first is the thing itself. */
+    final List<T> members;
 
     private final Symmetry symmetry;
     private final BiFunction<CoverRenaming, T, T> renamed;
@@ -27,24 +32,29 @@ final class Orbit<T> {
 
     private final int[] @Nullable [] backwards;
 
-    /** Knows only the renamings that the symmetry has numbered so far. */
+    /** Knows only the renamings that the symmetry has numbered so far. A search with a huge orbit is too large. */
     Orbit(Symmetry symmetry, T first, BiFunction<CoverRenaming, T, T> renamed) {
         this.symmetry = symmetry;
         this.renamed = renamed;
-        add(first);
-        for (int index = 0; index < members.size(); index++) {
-            for (CoverRenaming swap : symmetry.swaps) {
-                add(renamed.apply(swap, members.get(index)));
-            }
-        }
+        members = membersOf(symmetry.swaps, first, renamed, MOST_MEMBERS).orElseThrow(CoverSearch::tooLarge);
+        members.forEach(member -> indexes.put(member, indexes.size()));
         forwards = new int[symmetry.count()][];
         backwards = new int[symmetry.count()][];
     }
 
-    private void add(T member) {
-        if (indexes.putIfAbsent(member, members.size()) == null) {
-            members.add(member);
+    /** Returns nothing if there are more than some number. */
+    static <T> Optional<List<T>> membersOf(List<CoverRenaming> swaps, T first, BiFunction<CoverRenaming, T, T> renamed, int most) {
+        List<T> members = new ArrayList<>(List.of(first));
+        Set<T> seen = new HashSet<>(members);
+        for (int index = 0; index < members.size() && members.size() <= most; index++) {
+            for (CoverRenaming swap : swaps) {
+                T image = renamed.apply(swap, members.get(index));
+                if (seen.add(image)) {
+                    members.add(image);
+                }
+            }
         }
+        return members.size() <= most ? Optional.of(members) : Optional.empty();
     }
 
     int size() {

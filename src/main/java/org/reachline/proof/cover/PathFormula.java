@@ -48,12 +48,25 @@ public sealed interface PathFormula {
     /** Each path that the fairness leaves comes to a goal. It rests on a proof that no steps repeat for ever in no time. */
     record MustReach(PathFormula goal, FairSignals fairness) implements PathFormula {}
 
-    /** Some path is left by all the lines of these signals. */
-    record HasFairPath(FairSignals fairness) implements PathFormula {}
+    /**
+     * On each path by steps alone that the fairness leaves and whose time diverges, from some point on a fact holds and no step has a signal.
+     * Either may be {@link CoverQuery#NONE}.
+     */
+    record Settles(int fact, int signal, FairSignals fairness) implements PathFormula {}
+
+    /**
+     * Some path is left by all the lines of these signals.
+     *
+     * @param unavoidable the rare ones but those that can always be replaced by a transition that is not rare
+     */
+    record HasFairPath(FairSignals fairness, List<Integer> unavoidable) implements PathFormula {}
 
     /** Each wait that begins in the state, or with a step from it, ends. It rests on the same proof. */
     record WaitsEnd(WaitSides sides, FairSignals fairness) implements PathFormula {}
 
     /** The signals of {@code fair} and {@code rare} lines. Leaving some out only adds paths. */
-    record FairSignals(List<Integer> fair, List<Integer> rare) {}
+    record FairSignals(List<Integer> fair, List<Integer> rare, List<Inevitable> lemmas) {}
+
+    /** A lemma on the paths that the lines leave and whose time diverges: after each state with a fact comes a step with a signal. */
+    record Inevitable(int region, int signal) {}
 }

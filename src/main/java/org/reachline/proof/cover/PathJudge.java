@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import org.reachline.proof.cover.PathFormula.Settles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -32,6 +33,7 @@ final class PathJudge {
     private final CoverGraph graph;
     private final boolean switching;
     private final Map<PathFormula, BitSet> known = new HashMap<>();
+ private final Map<FairSignals, EndlessPaths> endless = new HashMap<>();
 
     /** @param switching whether paths may take switches */
     PathJudge(Arena arena, boolean switching) {
@@ -65,18 +67,15 @@ final class PathJudge {
                 common(operands.stream().map(this::surely).toList());
             case CanReach reach -> surelyReaching(reach);
             case CanReachAfter(int signal, List<Integer> goals) -> {
-                Game game = new Game(
-                        arena,
-                        orbitOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE)),
-                        this::surely,
-                        switching);
+                Game game = gameOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE));
                 game.solve();
                 yield arena.where(marking -> game.winsAfter(signal, marking));
             }
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
             case MovesOrEnds ends ->
                 arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
-            case HasFairPath(FairSignals fairness) -> FairPaths.from(arena, withRenamings(fairness), switching);
+            case HasFairPath(FairSignals fairness, List<Integer> unavoidable) -> FairPaths.from(arena, withRenamings(fairness), withRenamings(unavoidable), switching);
+            case Settles settles -> settling(settles);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
     }
@@ -94,8 +93,7 @@ final class PathJudge {
                     FollowsFrom _,
                     FallsDue _,
                     HasEdge _,
-                    CanReachAfter _,
-                    MustReach _,
+                    CanReachAfter _, Settles _, MustReach _,
                     WaitsEnd _ -> arena.reached;
         };
     }
@@ -110,11 +108,24 @@ final class PathJudge {
                 CoverRenaming::of);
     }
 
+    private Game gameOf(CanReach reach) {
+        return new Game(arena, orbitOf(reach), this::surely, switching);
+    }
+
     private BitSet surelyReaching(CanReach reach) {
-        Orbit<CanReach> orbit = orbitOf(reach);
-        List<BitSet> won = new Game(arena, orbit, this::surely, switching).solve();
-        IntStream.range(0, orbit.size()).forEach(member -> known.put(orbit.members.get(member), won.get(member)));
+        Game game = gameOf(reach);
+        List<BitSet> won = game.solve();
+        IntStream.range(0, won.size()).forEach(member -> known.put(game.goals.members.get(member), won.get(member)));
         return won.getFirst();
+    }
+
+    private BitSet settling(Settles settles) {
+        EndlessPaths paths = endless.computeIfAbsent(
+                settles.fairness(), lines -> EndlessPaths.among(arena, arena.reached, edge -> !isSwitch(edge), lines));
+        BitSet restless = arena.where(marking -> paths.divergent.get(marking)
+                && ((settles.fact() != CoverQuery.NONE && !graph.holds(settles.fact(), marking))
+                        || arena.anyEdge(marking, edge -> paths.repeating.get(edge) && graph.move(edge).has(settles.signal()))));
+        return arena.allBut(arena.reaching(restless, arena.reached, edge -> !isSwitch(edge)));
     }
 
     private BitSet maybeReaching(CanReach reach) {
@@ -140,7 +151,7 @@ final class PathJudge {
 
     /** More lines only make a fair path harder to show. */
     private FairSignals withRenamings(FairSignals lines) {
-        return new FairSignals(withRenamings(lines.fair()), withRenamings(lines.rare()));
+        return new FairSignals(withRenamings(lines.fair()), withRenamings(lines.rare()), List.of());
     }
 
     private List<Integer> withRenamings(List<Integer> signals) {

@@ -9,7 +9,10 @@ import java.util.function.Function;
 
 /** Asks in which modes some formulas about paths hold. They share one search. */
 public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQuery<PathQuery.Proofs> {
-    /** A formula, and whether its paths may take switches. */
+    /** Each renaming of a formula is judged, so symmetry does not pay if one has more. */
+ private static final int MOST_RENAMINGS = 200;
+
+ /** A formula, and whether its paths may take switches. */
     public record Asked(PathFormula formula, boolean switching) {}
 
     /**
@@ -28,9 +31,7 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
 
     @Override
     public Proofs answer(CoverSearch search) {
-        CoverGraph graph = formulas.stream().map(Asked::formula).allMatch(CoverRenaming::suits)
-                ? search.newSortedGraph(0, CoverStructure.Fixed.NOTHING)
-                : search.newGraph(0);
+        CoverGraph graph = search.newGraph(0, swapsFor(search));
         search.run(graph, _ -> mostZones);
         Arena arena = new Arena(graph, search);
         PathJudge withSwitches = new PathJudge(arena, true);
@@ -52,6 +53,14 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
             atEntry.add(entries);
         }
         return new Proofs(everywhere, atEntry, suspect);
+    }
+
+    private List<CoverRenaming> swapsFor(CoverSearch search) {
+        List<PathFormula> all = formulas.stream().map(Asked::formula).toList();
+        List<CoverRenaming> swaps = all.stream().allMatch(CoverRenaming::suits) ? search.findSwaps(CoverStructure.Fixed.NOTHING) : List.of();
+        return all.stream().allMatch(formula -> Orbit.membersOf(swaps, formula, CoverRenaming::of, MOST_RENAMINGS).isPresent())
+                ? swaps
+                : List.of();
     }
 
     /** Returns the modes that have a marking outside a formula's set, or whose renaming has one outside that of the renamed formula. */

@@ -45,6 +45,12 @@ public record Boundary(
         return new Boundary(station, List.copyOf(more), inputs, tracked, List.copyOf(further));
     }
 
+    public List<LineCondition> observedConditions() {
+        BitSet alone = new BitSet();
+        alone.set(station.index());
+        return observables.stream().<LineCondition>map(formula -> new LineCondition.Part(alone, formula)).toList();
+    }
+
     static boolean isAlone(BitSet stations, int station) {
         return stations.cardinality() == 1 && stations.get(station);
     }
@@ -54,7 +60,7 @@ public record Boundary(
     }
 
     /** Keeps the transitions of the stations that a test accepts. */
-    static Fires partOf(Fires steps, StationLine line, IntPredicate stations) {
+    public static Fires partOf(Fires steps, StationLine line, IntPredicate stations) {
         return new Fires(IntStream.range(0, line.modes().size())
                 .mapToObj(mode -> steps.transitions().get(mode).stream()
                         .filter(index -> stations.test(line.mode(mode).stationOf()[index]))

@@ -1,5 +1,6 @@
 package org.reachline.proof.line;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -15,6 +16,13 @@ import org.reachline.proof.cover.CoverNet;
 public record Cover(CoverNet net, Map<Integer, Integer> modeOf, List<Port> ports) {
     /** One of a station's {@link Boundary#inputs}. */
     public record Port(int station, int input) {}
+
+    /** Returns the line's modes that some of the net's stand for. */
+    public BitSet lineModesOf(BitSet some) {
+        BitSet modes = new BitSet();
+        modeOf.forEach((lineMode, own) -> modes.set(lineMode, some.get(own)));
+        return modes;
+    }
 
     public int modeOf(int lineMode) {
         return requireNonNull(modeOf.get(lineMode));

@@ -1,5 +1,6 @@
 package org.reachline.proof.line;
 
+import org.reachline.proof.cover.SurePath;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -43,7 +44,8 @@ public final class CoverBuilder {
     private final List<IntFunction<Formula>> facts = new ArrayList<>();
     private final List<IntFunction<List<Integer>>> signals = new ArrayList<>();
     private final List<Predicate<LineSwitch>> marks = new ArrayList<>();
-    private Switches wanted = Switches.KEEPING;
+    private final List<SurePath> surePaths = new ArrayList<>();
+ private Switches wanted = Switches.KEEPING;
     private Predicate<LineSwitch> mayLoop = _ -> true;
     private boolean generous;
     private boolean apart;
@@ -138,7 +140,9 @@ public final class CoverBuilder {
         return marks.size() - 1;
     }
 
-    public void have(Switches some) {
+    public void add(SurePath lemma) { surePaths.add(lemma); }
+
+ public void have(Switches some) {
         wanted = some;
     }
 
@@ -187,7 +191,7 @@ public final class CoverBuilder {
                         && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
         CoverNet net =
-                new CoverNet(line.model().rules(), places.tokenLimits(generous), distinct, entries, switchesOf(modeOf));
+                new CoverNet(line.model().rules(), places.tokenLimits(generous), distinct, entries, switchesOf(modeOf), surePaths);
         return new Cover(net, modeOf, ports);
     }
 

@@ -137,6 +137,25 @@ public final class StationLine {
                 .toList());
     }
 
+    /** Returns each {@code anytime} transition of a station by itself. */
+    public List<Fires> anytimeTransitionsOf(int station) {
+        int count = modes.stream().mapToInt(mode -> mode.transitionsOf().get(station).size()).max().orElse(0);
+        return IntStream.range(0, count)
+                .mapToObj(position -> new Fires(modes.stream()
+                        .map(mode -> mode.transitionsOf().get(station).stream()
+                                .skip(position)
+                                .limit(1)
+                                .filter(index -> mode.net().transitions().get(index).anytime())
+                                .toList())
+                        .toList()))
+                .filter(steps -> !steps.isEmpty())
+                .toList();
+    }
+
+    public Fires noTransitions() {
+        return new Fires(Collections.nCopies(modes.size(), List.of()));
+    }
+
     public Model model() {
         return model;
     }

@@ -1,0 +1,53 @@
+package org.reachline.proof;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.cover.RegionQuery;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.LineCondition;
+
+/**
+ * From each real state of a region, one of a station's inputs comes: on some path or on each, as its {@link InputProofs} say. Immutable.
+ *
+ * @param slice on which it was proved
+ * @param region by mode
+ * @param operators the {@code anytime} transitions that a path may need
+ */
+record InputLemma(Cover.Port input, Fires senders, Rung slice, Map<Integer, LineCondition> region, Fires operators) {
+    /** Whether it may tell a cover on some rung something that this cannot find out itself. */
+    boolean helps(Rung rung) {
+        return rung.stations().get(input.station()) && !rung.hasAllOf(slice);
+    }
+
+    /** Returns a condition that holds under the sure values of some observables, and under none of the unsure ones. */
+    static LineCondition regionOf(RegionQuery.Split split, List<LineCondition> observables) {
+        return decide(split.sure(), split.unsure(), observables, 0);
+    }
+
+    /**
+     * Asks one observable after another. Values that no state has count as sure, and each question is two implications. So the condition also
+     * tells much in a cover that lacks some of the observables.
+     */
+    private static LineCondition decide(
+            List<BitSet> sure, List<BitSet> unsure, List<LineCondition> observables, int next) {
+        if (unsure.isEmpty() || sure.isEmpty()) {
+            return LineCondition.constant(unsure.isEmpty());
+        }
+        LineCondition ifSo = decide(having(sure, next, true), having(unsure, next, true), observables, next + 1);
+        LineCondition ifNot = decide(having(sure, next, false), having(unsure, next, false), observables, next + 1);
+        LineCondition asked = observables.get(next);
+        return ifSo.equals(ifNot)
+                ? ifSo
+                : new LineCondition.Junction(
+                        true,
+                        List.of(
+                                new LineCondition.Junction(false, List.of(asked.negated(), ifSo)),
+                                new LineCondition.Junction(false, List.of(asked, ifNot))));
+    }
+
+    private static List<BitSet> having(List<BitSet> all, int observable, boolean value) {
+        return all.stream().filter(values -> values.get(observable) == value).toList();
+    }
+}

@@ -1,0 +1,88 @@
+package org.reachline.proof.cover;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.proof.cover.PathFormula.CanReach;
+import org.reachline.proof.cover.PathFormula.FairSignals;
+import org.reachline.proof.cover.PathFormula.Negation;
+
+/**
+ * Asks under which values of the cover's first facts a step with some signal is sure to come.
+ *
+ * @param fairness null if some path by steps alone must have that step. Otherwise each path must, if it keeps these lines and its time diverges.
+ * @param operators for some path, the signals of the {@code anytime} steps that it may take
+ * @param switches for each path, the mark of the switches that it may take
+ */
+public record RegionQuery(
+        int facts, int signal, @Nullable FairSignals fairness, List<Integer> operators, int switches)
+        implements CoverQuery<RegionQuery.Regions> {
+    /**
+     * @param used for some path, the indexes of the cover's sure paths and then of the operators that it needs
+     */
+    public record Regions(List<Split> modes, BitSet used) {}
+
+    /** The values that one mode's markings have: those under which the step surely comes, and the others. */
+    public record Split(List<BitSet> sure, List<BitSet> unsure) {}
+
+    @Override
+    public Class<Regions> answerType() {
+        return Regions.class;
+    }
+
+    @Override
+    public Regions answer(CoverSearch search) {
+        CoverGraph graph = search.newGraph(0);
+        search.run(graph, _ -> 1);
+        Arena arena = new Arena(graph, search);
+        if (fairness != null) {
+            BitSet avoiding = EndlessPaths.from(
+                    arena,
+                    arena.reached,
+                    edge -> mayTake(graph.move(edge)),
+                    _ -> false,
+                    new BitSet(),
+                    fairness);
+            return new Regions(splits(arena, arena.allBut(avoiding)), new BitSet());
+        }
+        // To get away from an open urgent switch, a path might need a fault, which would then be allowed on all others.
+        BitSet running = arena.where(marking -> !graph.mayBeFrozen(marking));
+        CanReach goal = new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), List.of(signal), NONE);
+        Game game = new Game(
+                arena,
+                new Orbit<>(graph.symmetry, goal, CoverRenaming::of),
+                operand -> operand.equals(goal.through()) ? running : new BitSet(),
+                false);
+        BitSet used = game.solveSparingly(operators);
+        return new Regions(splits(arena, game.won.getFirst()), used);
+    }
+
+    private boolean mayTake(CoverMove move) {
+        CoverSwitch change = move.change();
+        return change == null ? !move.has(signal) : change.marks().get(switches);
+    }
+
+    private List<Split> splits(Arena arena, BitSet sure) {
+        int modes = arena.graph.net.modes().size();
+        List<Set<BitSet>> values =
+                Stream.<Set<BitSet>>generate(HashSet::new).limit(2L * modes).toList();
+        arena.reached.stream()
+                .forEach(marking -> values.get(2 * arena.graph.mode(marking) + (sure.get(marking) ? 0 : 1))
+                        .add(arena.graph.factsOf(marking).get(0, facts)));
+        List<Split> splits = new ArrayList<>();
+        for (int mode = 0; mode < modes; mode++) {
+            values.get(2 * mode).removeAll(values.get(2 * mode + 1));
+            splits.add(new Split(sorted(values.get(2 * mode)), sorted(values.get(2 * mode + 1))));
+        }
+        return splits;
+    }
+
+    private static List<BitSet> sorted(Set<BitSet> values) {
+        return values.stream().sorted(Comparator.comparing(BitSet::toString)).toList();
+    }
+}

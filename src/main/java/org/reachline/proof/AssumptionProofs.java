@@ -44,7 +44,7 @@ final class AssumptionProofs {
         }
         Map<Port, Set<BitSet>> assumed = new HashMap<>();
         guess.forEach((port, values) -> assumed.put(port, new HashSet<>(values)));
-        assumed.keySet().removeIf(port -> !cluster.rungs.stations.get(port.station()));
+        assumed.keySet().removeIf(port -> !cluster.graph.stations.get(port.station()));
         int guessed = assumed.size();
  for (int round = 0; ; round++) {
             Lemmas granted = lemmasWith(assumed);
@@ -79,9 +79,8 @@ final class AssumptionProofs {
     /** If a station's guess does not pass, it widens that or drops it. */
     private boolean passes(
             int station, Lemmas granted, Effort effort, Map<Port, Set<BitSet>> assumed, boolean mayWiden) {
-        BitSet own = new BitSet();
-        own.set(station);
-        List<Rung> rungs = new ArrayList<>(cluster.rungs.slices(new BitSet(), own, effort));
+        
+        List<Rung> rungs = new ArrayList<>(cluster.rungs.slices(new BitSet(), StationGraph.only(station), effort));
         rungs.addAll(cluster.rungs.lines(new BitSet(), effort));
         Optional<Rung> widest = Optional.empty();
         for (Rung rung : rungs) {

@@ -32,21 +32,21 @@ import org.reachline.walk.WalkNets;
 public final class Ladder implements Decider {
     private static final long REFUTING_WORK = 10_000_000;
 
-    private final Decider beforeLastPass;
+    private final Decider beforeLargePasses;
     private final long refutingWork;
 
     public Ladder() {
         this((_, _) -> {});
     }
 
-    /** @param beforeLastPass runs once, whether or not that pass is needed. It may find a failure for less than the pass would spend. */
-    public Ladder(Decider beforeLastPass) {
-        this(beforeLastPass, REFUTING_WORK);
+    /** @param beforeLargePasses runs once, whether or not those passes are needed. It may find a failure for less than they would spend. */
+    public Ladder(Decider beforeLargePasses) {
+        this(beforeLargePasses, REFUTING_WORK);
     }
 
     /** @param refutingWork the budget of a search for a real run, in moves. With none, a false claim climbs every rung. */
-    Ladder(Decider beforeLastPass, long refutingWork) {
-        this.beforeLastPass = beforeLastPass;
+    Ladder(Decider beforeLargePasses, long refutingWork) {
+        this.beforeLargePasses = beforeLargePasses;
         this.refutingWork = refutingWork;
     }
 
@@ -54,8 +54,8 @@ public final class Ladder implements Decider {
     public void decide(Board board, Resources resources) {
         Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, resources, refutingWork));
         for (Effort effort : Effort.values()) {
-            if (effort == Effort.ALL) {
-                beforeLastPass.decide(board, resources);
+            if (effort == Effort.LEMMAS) {
+                beforeLargePasses.decide(board, resources);
             }
             if (!board.isDecided()) {
                 climb.get().pass(effort);

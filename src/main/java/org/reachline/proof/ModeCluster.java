@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Fairness;
@@ -45,7 +46,8 @@ final class ModeCluster {
     final StationLine line;
     final List<Boundary> boundaries;
     final List<Integer> modes;
-    final Rungs rungs;
+    final StationGraph graph;
+ final Rungs rungs;
     final CoverRuns runs;
     final Refuter refuter;
 
@@ -55,7 +57,7 @@ final class ModeCluster {
     private final Board board;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final Reads faults;
-    private final Map<List<?>, Supplier<InputProofs>> inputProofs = new ConcurrentHashMap<>();
+    private final Map<List<?>, Supplier<ProgressProofs>> progressProofs = new ConcurrentHashMap<>();
     private final Map<Lemmas, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
@@ -81,7 +83,8 @@ final class ModeCluster {
         this.modes = modes;
         this.runs = runs;
         this.refuter = refuter;
-        rungs = new Rungs(line, modes);
+        graph = new StationGraph(line, modes);
+ rungs = new Rungs(graph);
  faults = new Reads(List.of(), List.of(line.anytimeTransitions()));
     }
 
@@ -112,17 +115,18 @@ final class ModeCluster {
     }
 
     boolean isWholeLine(Rung rung) {
-        return rung.stations().equals(rungs.stations);
+        return rung.stations().equals(graph.stations);
     }
 
     /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
-        boolean isSliceOfHulls = rung.mostZones() == 1 && !isWholeLine(rung) && !rung.exact().equals(rung.stations());
+        boolean isSliceOfHulls = rung.mostZones() == 1 && !isWholeLine(rung) ;
         return !isTooLarge(kind, rung) && (!isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES)));
     }
 
-    boolean isTooLarge(Class<?> kind, Rung rung) {
-        return excesses.stream().anyMatch(known -> known.kind == kind && rung.isHarderThan(known.rung));
+    /** No search is smaller than one for safety. */
+ boolean isTooLarge(Class<?> kind, Rung rung) {
+        return excesses.stream().anyMatch(known -> (known.kind == kind || known.kind == SafetyQuery.class) && rung.isHarderThan(known.rung));
     }
 
     /** Returns nothing if the search passes the rung's budget. */
@@ -157,9 +161,9 @@ final class ModeCluster {
     }
 
     /** Proves when inputs come, once for each kind of paths and each state of the {@link #lemmas}. */
-    InputProofs inputProofs(InputProofs.@Nullable AllPaths paths, TimeProofs time) {
-        return inputProofs
-                .computeIfAbsent(Arrays.asList(paths, lemmas), _ -> Suppliers.memoize(() -> new InputProofs(this, time, paths)))
+    ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time) {
+        return progressProofs
+                .computeIfAbsent(Arrays.asList(paths, lemmas), _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
                 .get();
     }
 
@@ -180,8 +184,7 @@ final class ModeCluster {
         BitSet exact = (BitSet) rung.stations().clone();
         Map<Integer, StationInterface> faces = new HashMap<>();
         rung.stations().stream()
-                .filter(station -> !rung.exact().get(station)
-                        && line.stations().get(station).composite())
+                .filter(station -> !rung.exact().get(station))
                 .forEach(station -> interfaceOf(boundaries.get(station).showing(reads, line), granted)
                         .ifPresent(face -> faces.put(station, face)));
         faces.keySet().forEach(exact::clear);
@@ -213,8 +216,7 @@ final class ModeCluster {
     }
 
     private Optional<StationInterface> infer(Source source) {
-        BitSet alone = new BitSet();
-        alone.set(source.boundary.station().index());
+        BitSet alone = StationGraph.only(source.boundary.station().index());
         CoverBuilder builder = new CoverBuilder(line, boundaries, modes, alone, Map.of(), source.lemmas);
         builder.watch(source.boundary);
         Cover cover = builder.build();

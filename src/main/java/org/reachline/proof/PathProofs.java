@@ -78,14 +78,13 @@ final class PathProofs {
 
     /** One station that never stops is enough to rule out deadlocks and standstills. */
     private void attemptOnEachStation(List<PathGoal> builtIn) {
-        if (cluster.rungs.timed || cluster.rungs.stations.cardinality() > 1) {
-            cluster.rungs.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
+        if (cluster.graph.timed || cluster.graph.stations.cardinality() > 1) {
+            cluster.graph.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
         }
     }
 
     private Rung alone(int station) {
-        BitSet slice = (BitSet) cluster.rungs.freezing.clone();
-        slice.set(station);
+        BitSet slice = StationGraph.union(cluster.graph.freezing, StationGraph.only(station));
         return new Rung("one station alone", slice, slice, PathQuery.MANY_ZONES, effort.sliceWork);
     }
 
@@ -156,8 +155,8 @@ final class PathProofs {
     private CoverBuilder newCover(Rung rung, Reads reads, boolean withExits) {
         CoverBuilder builder = cluster.newGame(rung, reads, time);
         if (effort.hasLemmas() && (!cluster.isWholeLine(rung) || !reads.equals(Reads.NOTHING))) {
-            cluster.inputProofs(null, time).addSurePaths(builder, rung);
-            if (withExits && rung.stations().equals(cluster.rungs.freezing)) {
+            cluster.progressProofs(null, time).addSurePaths(builder, rung);
+            if (withExits && rung.stations().equals(cluster.graph.freezing)) {
                 cluster.runOutProofs(time).addSurePaths(builder);
             }
         }

@@ -124,7 +124,7 @@ final class PathTranslator {
     }
 
     private PathFormula movesOrEnds() {
-        if (!builder.hasAll(cluster.rungs.stations)) {
+        if (!builder.hasAll(cluster.graph.stations)) {
             return new PathFormula.Unknown();
         }
         Model model = cluster.line.model();

@@ -101,7 +101,7 @@ final class Refuter {
     private Optional<List<Move>> realRun(
             ModeCluster cluster, List<IntFunction<LineCondition>> sights, Poser poser, boolean endsAtLastSight) {
         CoverBuilder builder = new CoverBuilder(
-                cluster.line, cluster.boundaries, cluster.modes, cluster.rungs.stations, Map.of(), Lemmas.NONE);
+                cluster.line, cluster.boundaries, cluster.modes, cluster.graph.stations, Map.of(), Lemmas.NONE);
         builder.keepModesApart();
         builder.allowLargeCounters();
         Function<Cover, BreakableQuery> query = poser.apply(builder);

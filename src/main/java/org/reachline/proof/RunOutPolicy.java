@@ -27,7 +27,7 @@ record RunOutPolicy(Fairness fairness, Fires operators) {
                 .forEach(change -> addAwaited(change.guard().whole(), true, awaited));
         List<Fires> operators = new ArrayList<>(List.of(cluster.line.noTransitions()));
         List<Fires> rare = new ArrayList<>();
-        for (int station : cluster.rungs.stations.stream().toArray()) {
+        for (int station : cluster.graph.stations.stream().toArray()) {
             for (Fires step : cluster.line.anytimeTransitionsOf(station)) {
                 boolean taken = (isAmong(step, declared.fair()) || isOperators(step, station, cluster))
                         && !isAmong(step, declared.rare())

@@ -32,7 +32,7 @@ final class RunOutProofs {
 
     private final ModeCluster cluster;
     private final RunOutPolicy policy;
-    private final InputProofs inputs;
+    private final ProgressProofs inputs;
 
     /** For a part of a guard, the modes in which it comes to hold for good. */
     private final Map<LineCondition, BitSet> holding = new HashMap<>();
@@ -45,7 +45,7 @@ final class RunOutProofs {
     RunOutProofs(ModeCluster cluster, TimeProofs time, Fairness declared) {
         this.cluster = cluster;
         policy = RunOutPolicy.of(cluster, declared);
-        inputs = new InputProofs(cluster, time, new InputProofs.AllPaths(policy.fairness(), Set.of(), false));
+        inputs = new ProgressProofs(cluster, time, new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false));
         List<LineSwitch> switches = cluster.modes.stream()
                 .filter(mode -> time.rulesOutInstantLoops(
                         List.of(mode), _ -> false, policy.fairness().rare()))
@@ -55,7 +55,7 @@ final class RunOutProofs {
         switches.forEach(change -> change.guard().forEachPart(parts::add));
         for (long before = -1; before != ceasedCount(); ) {
             before = ceasedCount();
-            cluster.rungs.stations.stream().forEach(station -> settle(station, parts));
+            cluster.graph.stations.stream().forEach(station -> slicesOf(station).forEach(rung -> settle(station, rung, parts)));
         }
         opening = switches.stream()
                 .filter(change -> comesToHold(change.guard(), change.source()))
@@ -66,8 +66,15 @@ final class RunOutProofs {
         return ceasing.values().stream().mapToLong(BitSet::cardinality).sum();
     }
 
-    private void settle(int station, Set<LineCondition.Part> allParts) {
-        Rung rung = new Rung("", new BitSet(), cluster.rungs.withThoseReadBy(station), 1, WORK_PER_STATION);
+    /** A buffer shows that its stock runs out only if it is exact. One at a time is enough. */
+    private Stream<Rung> slicesOf(int station) {
+        BitSet slice = cluster.graph.withThoseReadBy(StationGraph.only(station));
+        Stream<BitSet> buffers = StationGraph.both(slice, cluster.graph.counting).stream().mapToObj(StationGraph::only);
+        return Stream.concat(Stream.of(new BitSet()), buffers)
+                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION));
+    }
+
+    private void settle(int station, Rung rung, Set<LineCondition.Part> allParts) {
         List<LineCondition.Part> parts = allParts.stream()
                 .filter(part -> part.stations().get(station) && isOpen(holding.get(part)))
                 .toList();
@@ -112,7 +119,7 @@ final class RunOutProofs {
 
     /** Returns the events that have ceased, of the stations that send some others any. */
     private Stream<Fires> ceasedInputsOf(BitSet stations) {
-        return cluster.rungs.withDriversOf(stations).stream()
+        return cluster.graph.withDriversOf(stations).stream()
                 .boxed()
                 .flatMap(station -> cluster.eventsSentBy(station).stream())
                 .map(event -> event.onlyIn(ceasing.getOrDefault(event, new BitSet())::get));
@@ -134,8 +141,7 @@ final class RunOutProofs {
         builder.signal(policy.operators())
                 .ifPresent(operators -> opening.forEach(change -> builder.add(new SurePath(
                         builder.fact(mode -> LineCondition.constant(mode == change.source()), false),
-                        NONE,
-                        builder.mark(change::equals),
+                        NONE, NONE, builder.mark(change::equals),
                         operators))));
     }
 }

@@ -7,7 +7,7 @@ import java.util.BitSet;
  *
  * @param words tell the user how a verdict was proved
  * @param exact the stations that are there as they are
- * @param stations all that are there. The others of them are there as their interfaces, if they have any.
+ * @param stations all that are there. The others of them are there as their interfaces, unless those are too large.
  * @param mostZones of one marking, before they become a hull
  * @param mostWork the budget of one search
  */
@@ -18,7 +18,7 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
 
     /** Whether it is one of the last, which give up no more than they must. */
     boolean isPrecise() {
-        return mostZones > 1 && mostWork > Effort.SLICES.sliceWork;
+        return mostZones > 1 && mostWork > Effort.LARGE_LINE.sliceWork;
     }
 
     /** Whether a search on it is bound to pass its budget, if one on another has. */

@@ -38,9 +38,7 @@ record SafetyDuty(int mode, Subject subject) {
 
         @Override
         public BitSet home(StationLine line, List<Integer> modes) {
-            BitSet own = new BitSet();
-            own.set(station);
-            return own;
+            return StationGraph.only(station);
         }
     }
 

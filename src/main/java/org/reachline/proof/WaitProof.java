@@ -164,7 +164,7 @@ final class WaitProof {
         CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(reads, family.fairness()));
         PathFormula.FairSignals lines = FairLines.signalsIn(builder, family.fairness());
         if (effort.hasLemmas() && !cluster.isWholeLine(rung)) {
-            lines = cluster.inputProofs(pathsOfWaits(), time).withLemmas(lines, builder, rung);
+            lines = cluster.progressProofs(pathsOfWaits(), time).withLemmas(lines, builder, rung);
         }
         PathFormula formula = new PathFormula.WaitsEnd(sidesIn(builder, left), lines);
         Cover cover = builder.build();
@@ -182,12 +182,12 @@ final class WaitProof {
         post();
     }
 
-    private InputProofs.AllPaths pathsOfWaits() {
+    private ProgressProofs.AllPaths pathsOfWaits() {
         Set<LineSwitch> carrying = cluster.modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
                 .filter(family::carries)
                 .collect(Collectors.toSet());
-        return new InputProofs.AllPaths(family.fairness(), carrying, !family.isLocal());
+        return new ProgressProofs.AllPaths(family.fairness(), carrying, !family.isLocal());
     }
 
     private void post() {

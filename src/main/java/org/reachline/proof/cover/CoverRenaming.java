@@ -87,7 +87,7 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
     }
 
     SurePath of(SurePath path) {
-        return new SurePath(fact(path.region()), signal(path.signal()), path.opens(), signal(path.operators()));
+        return new SurePath(fact(path.region()), signal(path.signal()), fact(path.state()), path.opens(), signal(path.operators()));
     }
 
     CanReach of(CanReach reach) {

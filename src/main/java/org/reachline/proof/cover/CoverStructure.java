@@ -212,12 +212,12 @@ final class CoverStructure {
     }
 
     private void addSurePath(SurePath whole) {
-        if (whole instanceof SurePath(int region, int signal, int opens, int operators)) {
+        if (whole instanceof SurePath(int region, int signal, int state, int opens, int operators)) {
             int vertex = part(facts[region], "sure path", opens);
             link(vertex, signals[operators], "operators");
             if (signal != CoverQuery.NONE) {
-                link(vertex, signals[signal], "goal");
-            }
+                link(vertex, signals[signal], "goal"); }
+ if (state != CoverQuery.NONE) { link(vertex, facts[state], "goal"); }
         }
     }
 

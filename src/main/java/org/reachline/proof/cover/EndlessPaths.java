@@ -95,7 +95,7 @@ final class EndlessPaths {
                             inner.intStream().noneMatch(edge -> graph.move(edge).has(signal)))
                     .toList();
             List<Inevitable> overdue = fairness.lemmas().stream()
-                    .filter(lemma -> inner.intStream().noneMatch(edge -> graph.move(edge).has(lemma.signal())))
+                    .filter(lemma -> inner.intStream().noneMatch(edge -> graph.move(edge).has(lemma.signal())) && part.stream().noneMatch(marking -> graph.holds(lemma.state(), marking)))
                     .toList();
             BitSet restarted = new BitSet();
             inner.forEach(edge -> restarted.or(graph.move(edge).restarts()));

@@ -59,7 +59,8 @@ final class ForcedRuns {
             domain.or(arena.stoppedBy.getOrDefault(way.place, NOWHERE));
             domain.or(arena.waitingOn.getOrDefault(way.place, NOWHERE));
         } else {
-            domain.or(arena.reached);
+            int goal = way.path.state();
+ domain.or(goal == NONE ? arena.reached : arena.where(marking -> !graph.holds(goal, marking)));
         }
         domain.and(game.through.get(way.goal));
         return domain;

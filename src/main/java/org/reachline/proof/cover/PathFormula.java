@@ -67,6 +67,6 @@ public sealed interface PathFormula {
     /** The signals of {@code fair} and {@code rare} lines. Leaving some out only adds paths. */
     record FairSignals(List<Integer> fair, List<Integer> rare, List<Inevitable> lemmas) {}
 
-    /** A lemma on the paths that the lines leave and whose time diverges: after each state with a fact comes a step with a signal. */
-    record Inevitable(int region, int signal) {}
+    /** A lemma on the paths that the lines leave and whose time diverges: after each state of a region comes a step with a signal, or a state in which a fact may hold. */
+ record Inevitable(int region, int signal, int state) {}
 }

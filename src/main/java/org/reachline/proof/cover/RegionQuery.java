@@ -10,24 +10,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.PathFormula.CanReach;
 import org.reachline.proof.cover.PathFormula.FairSignals;
-import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.Fact;
 
 /**
- * Asks under which values of the cover's first facts a step with some signal is sure to come.
+ * Asks under which values of the cover's first facts a goal is sure to come: a step with a signal, or a state with a fact.
  *
- * @param fairness null if some path by steps alone must have that step. Otherwise each path must, if it keeps these lines and its time diverges.
+ * @param fairness null if some path by steps alone must have it. Otherwise each path must, if it keeps these lines and its time diverges.
  * @param operators for some path, the signals of the {@code anytime} steps that it may take
  * @param switches for each path, the mark of the switches that it may take
  */
 public record RegionQuery(
-        int facts, int signal, @Nullable FairSignals fairness, List<Integer> operators, int switches)
+        int facts, int signal, int state, @Nullable FairSignals fairness, List<Integer> operators, int switches)
         implements CoverQuery<RegionQuery.Regions> {
     /**
      * @param used for some path, the indexes of the cover's sure paths and then of the operators that it needs
      */
     public record Regions(List<Split> modes, BitSet used) {}
 
-    /** The values that one mode's markings have: those under which the step surely comes, and the others. */
+    /** The values that one mode's markings have: those under which the goal surely comes, and the others. */
     public record Split(List<BitSet> sure, List<BitSet> unsure) {}
 
     @Override
@@ -40,11 +40,10 @@ public record RegionQuery(
         CoverGraph graph = search.newGraph(0);
         search.run(graph, _ -> 1);
         Arena arena = new Arena(graph, search);
-        if (fairness != null) {
+        BitSet atGoal = arena.where(marking -> graph.holds(state, marking));
+ if (fairness != null) {
             BitSet avoiding = EndlessPaths.from(
-                    arena,
-                    arena.reached,
-                    edge -> mayTake(graph.move(edge)),
+                    arena, arena.allBut(atGoal), edge -> mayTake(graph.move(edge)),
                     _ -> false,
                     new BitSet(),
                     fairness);
@@ -52,11 +51,11 @@ public record RegionQuery(
         }
         // To get away from an open urgent switch, a path might need a fault, which would then be allowed on all others.
         BitSet running = arena.where(marking -> !graph.mayBeFrozen(marking));
-        CanReach goal = new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), List.of(signal), NONE);
+        CanReach goal = new CanReach(PathFormula.TRUE, new Fact(state, state), List.of(signal), NONE);
         Game game = new Game(
                 arena,
                 new Orbit<>(graph.symmetry, goal, CoverRenaming::of),
-                operand -> operand.equals(goal.through()) ? running : new BitSet(),
+                operand -> operand.equals(goal.through()) ? running : atGoal,
                 false);
         BitSet used = game.solveSparingly(operators);
         return new Regions(splits(arena, game.won.getFirst()), used);

@@ -5,9 +5,10 @@ package org.reachline.proof.cover;
  * starts with one transition that falls due, or with one of some {@code anytime} transitions. Nothing else is known of it.
  *
  * @param region a fact
- * @param signal the goal is a step with this, unless it is {@link CoverQuery#NONE}
- * @param opens otherwise the mark of some switches, and the goal is a state in which they are open. The lemma then holds only where no
- *     such steps can lead to an open urgent switch.
+ * @param signal the goal is a step with this
+ * @param state or a state in which this fact may hold
+ * @param opens if both are {@link CoverQuery#NONE}, the mark of some switches. The goal is then a state in which they are open, and the lemma
+ *     holds only where no such steps can lead to an open urgent switch.
  * @param operators the signal of those {@code anytime} transitions
  */
-public record SurePath(int region, int signal, int opens, int operators) {}
+public record SurePath(int region, int signal, int state, int opens, int operators) {}

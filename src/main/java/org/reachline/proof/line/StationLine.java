@@ -20,7 +20,9 @@ import org.reachline.proof.cover.Logic;
 
 /** A whole model as stations, whose places have the same numbers in all modes. Immutable. */
 public final class StationLine {
-    private final Model model;
+    private static final int MANY_TOKENS = 3;
+
+ private final Model model;
     private final List<Station> stations;
     private final int[] stationOfPlace;
     private final List<ModeOfLine> modes = new ArrayList<>();
@@ -150,6 +152,11 @@ public final class StationLine {
                         .toList()))
                 .filter(steps -> !steps.isEmpty())
                 .toList();
+    }
+
+    /** Whether a basic station holds so many tokens that an interface may be much smaller than it is. */
+    public boolean isCounting(Station station) {
+        return !station.composite() && station.places().stream().anyMatch(place -> changing.get(place) && bounds.limitOf(place, false) >= MANY_TOKENS);
     }
 
     public Fires noTransitions() {

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.ProgressGoal.Attempt;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.ArrayList;
@@ -24,17 +25,17 @@ import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 
 /**
- * Proves when the inputs of a cluster's stations come: that a full buffer gets emptied, or that a lock is given back. A slice then need
- * not have the rest of the line to make progress. Each input is proved on its station and one sender, with the lemmas so far for all that
- * those wait for. So progress spreads along the line, and no lemma rests on itself. Immutable once built.
+ * Proves when the {@link ProgressGoal}s of a cluster come: that a full buffer gets room again, or that a lock is given back. A slice then need
+ * not have the rest of the line to make progress. Each goal is proved on a few stations, with the lemmas so far for all that those wait for. So
+ * progress spreads along the line, and no lemma rests on itself. Immutable once built.
  */
-final class InputProofs {
-    private static final long WORK_PER_LEMMA = 900_000;
+final class ProgressProofs {
+    
 
     private final ModeCluster cluster;
     private final TimeProofs time;
     private final @Nullable AllPaths paths;
-    private final Map<Attempt, InputLemma> lemmas = new LinkedHashMap<>();
+    private final Map<Attempt, ProgressLemma> lemmas = new LinkedHashMap<>();
 
     /**
      * The paths that keep some lines, take only some switches, and let time diverge.
@@ -43,24 +44,24 @@ final class InputProofs {
      */
     record AllPaths(Fairness fairness, Set<LineSwitch> switches, boolean acrossRestarts) {}
 
-    private record Attempt(Cover.Port input, Rung slice) {}
+    
 
-    /** @param paths those on each of which an input must come, or null if it is enough that some path by steps has it */
-    InputProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths) {
+    /** @param paths those on each of which a goal must come, or null if it is enough that some path by steps has it */
+    ProgressProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths) {
         this.cluster = cluster;
         this.time = time;
         this.paths = paths;
-        List<Attempt> attempts = attempts();
-        Map<Attempt, List<InputLemma>> tried = new HashMap<>();
+        List<Attempt> attempts = ProgressGoal.attemptsIn(cluster);
+        Map<Attempt, List<ProgressLemma>> tried = new HashMap<>();
         boolean gaining = true;
-        for (int round = 0; gaining && round <= 2 * cluster.rungs.stations.cardinality(); round++) {
+        for (int round = 0; gaining && round <= 2 * cluster.graph.stations.cardinality(); round++) {
             gaining = false;
             for (Attempt attempt : round % 2 == 0 ? attempts : attempts.reversed()) {
-                List<InputLemma> given = lemmasFor(attempt.slice).stream()
-                        .filter(lemma -> !lemma.input().equals(attempt.input))
+                List<ProgressLemma> given = lemmasFor(attempt.slice()).stream()
+                        .filter(lemma -> !lemma.goal().equals(attempt.goal()))
                         .toList();
                 if (!isTotal(lemmas.get(attempt)) && !given.equals(tried.put(attempt, given))) {
-                    Optional<InputLemma> found = prove(attempt, given).filter(lemma -> isNews(attempt, lemma));
+                    Optional<ProgressLemma> found = prove(attempt, given).filter(lemma -> isNews(attempt, lemma));
                     found.ifPresent(lemma -> lemmas.put(attempt, lemma));
                     gaining |= found.isPresent();
                 }
@@ -68,37 +69,23 @@ final class InputProofs {
         }
     }
 
-    private static boolean isTotal(@Nullable InputLemma lemma) {
+    private static boolean isTotal(@Nullable ProgressLemma lemma) {
         return lemma != null && lemma.region().values().stream().allMatch(LineCondition.constant(true)::equals);
     }
 
-    private boolean isNews(Attempt attempt, InputLemma lemma) {
-        InputLemma known = lemmas.get(attempt);
+    private boolean isNews(Attempt attempt, ProgressLemma lemma) {
+        ProgressLemma known = lemmas.get(attempt);
         return known == null
                 ? !lemma.region().values().stream().allMatch(LineCondition.constant(false)::equals)
                 : !known.region().equals(lemma.region());
     }
 
-    private List<Attempt> attempts() {
-        List<Attempt> attempts = new ArrayList<>();
-        cluster.rungs.stations.stream().forEach(station -> {
-            List<Fires> inputs = cluster.boundaries.get(station).inputs();
-            for (int index = 0; index < inputs.size(); index++) {
-                Cover.Port input = new Cover.Port(station, index);
-                cluster.rungs
-                        .slicesOfInput(station, inputs.get(index), WORK_PER_LEMMA)
-                        .forEach(slice -> attempts.add(new Attempt(input, slice)));
-            }
-        });
-        return attempts;
-    }
-
-    private List<InputLemma> lemmasFor(Rung rung) {
+    private List<ProgressLemma> lemmasFor(Rung rung) {
         return lemmas.values().stream().filter(lemma -> lemma.helps(rung)).toList();
     }
 
-    private Optional<InputLemma> prove(Attempt attempt, List<InputLemma> given) {
-        Rung rung = attempt.slice;
+    private Optional<ProgressLemma> prove(Attempt attempt, List<ProgressLemma> given) {
+        Rung rung = attempt.slice();
         if (cluster.isTooLarge(RegionQuery.class, rung)) {
             return Optional.empty();
         }
@@ -107,37 +94,36 @@ final class InputProofs {
                 : cluster.newCover(rung, FairLines.addTo(Reads.NOTHING, paths.fairness));
         List<LineCondition> observables = observablesOf(attempt);
         observables.forEach(observable -> builder.fact(_ -> observable, false));
-        Fires senders =
-                cluster.boundaries.get(attempt.input.station()).inputs().get(attempt.input.input());
-        int goal = builder.signal(senders).orElseThrow();
+        int goal = builder.signal(attempt.goal().steps()).orElseThrow();
+        int state = builder.fact(_ -> attempt.goal().state(), false);
         List<Fires> operators = new ArrayList<>();
         RegionQuery query;
         if (paths == null) {
             addSurePaths(builder, given).forEach(lemma -> operators.add(lemma.operators()));
-            query = new RegionQuery(observables.size(), goal, null, addOperators(builder, attempt, operators), NONE);
+            query = new RegionQuery(observables.size(), goal, state, null, addOperators(builder, attempt, operators), NONE);
         } else {
             if (paths.acrossRestarts) {
                 builder.have(CoverBuilder.Switches.ALL);
             }
             FairSignals lines = withLemmas(FairLines.signalsIn(builder, paths.fairness), builder, given);
-            query = new RegionQuery(observables.size(), goal, lines, List.of(), builder.mark(paths.switches::contains));
+            query = new RegionQuery(observables.size(), goal, state, lines, List.of(), builder.mark(paths.switches::contains));
         }
         Cover cover = builder.build();
         return cluster.ask(cover, query, rung).map(regions -> {
             List<LineCondition> byCoverMode = regions.modes().stream()
-                    .map(split -> split.sure().isEmpty() ? LineCondition.constant(false) : InputLemma.regionOf(split, observables))
+                    .map(split -> split.sure().isEmpty() ? LineCondition.constant(false) : ProgressLemma.regionOf(split, observables))
                     .toList();
             Map<Integer, LineCondition> region = new HashMap<>();
             cluster.modes.forEach(mode -> region.put(mode, byCoverMode.get(cover.modeOf(mode))));
             List<Fires> used = new ArrayList<>(List.of(cluster.line.noTransitions()));
             regions.used().stream().mapToObj(operators::get).forEach(used::add);
-            return new InputLemma(attempt.input, senders, attempt.slice, region, Fires.anyOf(used));
+            return new ProgressLemma(attempt.goal(), attempt.slice(), region, Fires.anyOf(used));
         });
     }
 
-    /** Those of the receiver come first. */
+    /** Those of the goal's station come first. */
     private List<LineCondition> observablesOf(Attempt attempt) {
-        return IntStream.concat(IntStream.of(attempt.input.station()), attempt.slice.stations().stream())
+        return IntStream.concat(IntStream.of(attempt.goal().station()), attempt.slice().stations().stream())
                 .distinct()
                 .boxed()
                 .flatMap(station -> cluster.boundaries.get(station).observedConditions().stream())
@@ -147,7 +133,7 @@ final class InputProofs {
     /** Adds each {@code anytime} transition that the cover shows to a list, and returns their signals. */
     private List<Integer> addOperators(CoverBuilder builder, Attempt attempt, List<Fires> operators) {
         List<Integer> signals = new ArrayList<>();
-        attempt.slice.stations().stream()
+        attempt.slice().stations().stream()
                 .boxed()
                 .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream())
                 .forEach(operator -> builder.signal(operator).ifPresent(signal -> {
@@ -163,12 +149,12 @@ final class InputProofs {
     }
 
     /** Returns those that it could add. */
-    private static List<InputLemma> addSurePaths(CoverBuilder builder, List<InputLemma> given) {
-        List<InputLemma> added = new ArrayList<>();
-        for (InputLemma lemma : given) {
+    private static List<ProgressLemma> addSurePaths(CoverBuilder builder, List<ProgressLemma> given) {
+        List<ProgressLemma> added = new ArrayList<>();
+        for (ProgressLemma lemma : given) {
             builder.signal(lemma.operators()).ifPresent(operators -> {
                 Inevitable own = inCover(lemma, builder);
-                builder.add(new SurePath(own.region(), own.signal(), NONE, operators));
+                builder.add(new SurePath(own.region(), own.signal(), own.state(), NONE, operators));
                 added.add(lemma);
             });
         }
@@ -180,16 +166,16 @@ final class InputProofs {
         return withLemmas(lines, builder, lemmasFor(rung));
     }
 
-    private static FairSignals withLemmas(FairSignals lines, CoverBuilder builder, List<InputLemma> given) {
+    private static FairSignals withLemmas(FairSignals lines, CoverBuilder builder, List<ProgressLemma> given) {
         return new FairSignals(
                 lines.fair(),
                 lines.rare(),
                 given.stream().map(lemma -> inCover(lemma, builder)).toList());
     }
 
-    private static Inevitable inCover(InputLemma lemma, CoverBuilder builder) {
+    private static Inevitable inCover(ProgressLemma lemma, CoverBuilder builder) {
         return new Inevitable(
                 builder.fact(mode -> lemma.region().getOrDefault(mode, LineCondition.constant(false)), false),
-                builder.signal(lemma.senders()).orElseThrow());
+                builder.signal(lemma.goal().steps()).orElseThrow(), builder.fact(_ -> lemma.goal().state(), true));
     }
 }

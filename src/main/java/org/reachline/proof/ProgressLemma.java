@@ -5,20 +5,19 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.RegionQuery;
-import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.LineCondition;
 
 /**
- * From each real state of a region, one of a station's inputs comes: on some path or on each, as its {@link InputProofs} say. Immutable.
+ * From each real state of a region, a goal comes: on some path or on each, as its {@link ProgressProofs} say. Immutable.
  *
  * @param slice on which it was proved
  * @param region by mode
  * @param operators the {@code anytime} transitions that a path may need
  */
-record InputLemma(Cover.Port input, Fires senders, Rung slice, Map<Integer, LineCondition> region, Fires operators) {
+record ProgressLemma(ProgressGoal goal, Rung slice, Map<Integer, LineCondition> region, Fires operators) {
     /** Whether it may tell a cover on some rung something that this cannot find out itself. */
     boolean helps(Rung rung) {
-        return rung.stations().get(input.station()) && !rung.hasAllOf(slice);
+        return rung.stations().get(goal.station()) && !rung.hasAllOf(slice);
     }
 
     /** Returns a condition that holds under the sure values of some observables, and under none of the unsure ones. */

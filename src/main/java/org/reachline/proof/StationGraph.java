@@ -1,0 +1,109 @@
+package org.reachline.proof;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.reachline.model.Transition;
+import org.reachline.proof.line.ModeOfLine;
+import org.reachline.proof.line.StationLine;
+
+/** The stations of some modes: of which kinds they are, and which read and drive which. Immutable: callers change none of its sets. */
+final class StationGraph {
+    final BitSet stations = new BitSet();
+    final BitSet composite = new BitSet();
+
+    /** The others that hold many tokens, as buffers and belts do. An interface forgets how many. */
+    final BitSet counting = new BitSet();
+
+    /** Those with two transitions that can replace each other. An interface leaves that choice to the opponent. */
+    final BitSet choosing = new BitSet();
+
+    /** Those that the guards of urgent switches read. In a slice without them, time may be frozen anywhere. */
+    final BitSet freezing = new BitSet();
+
+    final boolean timed;
+
+    /** By station, those that its guards read, and those that send it events. */
+    private final List<BitSet> reads;
+
+    private final List<BitSet> drivers;
+
+    StationGraph(StationLine line, List<Integer> modes) {
+        reads = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
+        drivers = Stream.generate(BitSet::new).limit(line.stations().size()).toList();
+        modes.stream().map(line::mode).forEach(this::add);
+        modes.stream()
+                .flatMap(mode -> line.switchesFrom(mode).stream())
+                .filter(change -> change.declared().urgent())
+                .forEach(change -> freezing.or(change.guard().readStations()));
+        stations.stream().mapToObj(line.stations()::get).forEach(station -> {
+            composite.set(station.index(), station.composite());
+            counting.set(station.index(), line.isCounting(station));
+        });
+        timed = modes.stream()
+                .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
+                .anyMatch(stop -> stop > 0);
+    }
+
+    private void add(ModeOfLine mode) {
+        stations.or(mode.stations());
+        Set<List<?>> starts = new HashSet<>();
+        for (int index = 0; index < mode.stationOf().length; index++) {
+            int station = mode.stationOf()[index];
+            Transition transition = mode.net().transitions().get(index);
+            if (!transition.anytime()
+                    && !starts.add(List.of(transition.takes(), transition.guard(), transition.triggers()))) {
+                choosing.set(station);
+            }
+            mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
+            transition.triggers().stream()
+                    .flatMap(List::stream)
+                    .forEach(driver -> drivers.get(station).set(mode.stationOf()[driver]));
+        }
+    }
+
+    BitSet withThoseReadBy(BitSet some) {
+        return with(some, reads);
+    }
+
+    BitSet withDriversOf(BitSet some) {
+        return with(some, drivers);
+    }
+
+    BitSet withNeighboursOf(BitSet some) {
+        return union(withThoseReadBy(some), withDriversOf(some));
+    }
+
+    private static BitSet with(BitSet some, List<BitSet> relation) {
+        BitSet more = (BitSet) some.clone();
+        some.stream().mapToObj(relation::get).forEach(more::or);
+        return more;
+    }
+
+    static BitSet only(int station) {
+        BitSet own = new BitSet();
+        own.set(station);
+        return own;
+    }
+
+    static BitSet union(BitSet... sets) {
+        BitSet all = new BitSet();
+        Stream.of(sets).forEach(all::or);
+        return all;
+    }
+
+    static BitSet both(BitSet one, BitSet other) {
+        BitSet common = (BitSet) one.clone();
+        common.and(other);
+        return common;
+    }
+
+    static BitSet without(BitSet some, BitSet others) {
+        BitSet rest = (BitSet) some.clone();
+        rest.andNot(others);
+        return rest;
+    }
+}

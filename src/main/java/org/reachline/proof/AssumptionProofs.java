@@ -30,7 +30,7 @@ final class AssumptionProofs {
     private final ModeCluster cluster;
     private final Map<Port, Set<BitSet>> guess;
     private boolean provedAsGuessed;
- private boolean allKept;
+    private boolean allKept;
 
     AssumptionProofs(ModeCluster cluster, Map<Port, Set<BitSet>> guess) {
         this.cluster = cluster;
@@ -39,14 +39,14 @@ final class AssumptionProofs {
 
     void prove(Effort effort) {
         // A larger budget seldom helps a guess that had to be widened, so that waits for the last pass.
- if (provedAsGuessed || (effort.hasLemmas() && effort != Effort.ALL && allKept)) {
+        if (provedAsGuessed || (effort.hasLemmas() && effort != Effort.ALL && allKept)) {
             return;
         }
         Map<Port, Set<BitSet>> assumed = new HashMap<>();
         guess.forEach((port, values) -> assumed.put(port, new HashSet<>(values)));
         assumed.keySet().removeIf(port -> !cluster.graph.stations.get(port.station()));
         int guessed = assumed.size();
- for (int round = 0; ; round++) {
+        for (int round = 0; ; round++) {
             Lemmas granted = lemmasWith(assumed);
             boolean allPass = true;
             for (int station : assumed.keySet().stream()
@@ -59,7 +59,7 @@ final class AssumptionProofs {
             if (allPass) {
                 cluster.lemmas = granted;
                 provedAsGuessed = round == 0;
- allKept = assumed.size() == guessed;
+                allKept = assumed.size() == guessed;
                 return;
             }
         }
@@ -79,7 +79,7 @@ final class AssumptionProofs {
     /** If a station's guess does not pass, it widens that or drops it. */
     private boolean passes(
             int station, Lemmas granted, Effort effort, Map<Port, Set<BitSet>> assumed, boolean mayWiden) {
-        
+
         List<Rung> rungs = new ArrayList<>(cluster.rungs.slices(new BitSet(), StationGraph.only(station), effort));
         rungs.addAll(cluster.rungs.lines(new BitSet(), effort));
         Optional<Rung> widest = Optional.empty();

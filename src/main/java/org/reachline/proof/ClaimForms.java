@@ -31,7 +31,8 @@ final class ClaimForms {
 
     /** Of "a fair path exists, or else", it keeps only the other ways that are markings. The rest would need the whole line. */
     static StateFormula withoutOtherWaysThanAPath(StateFormula formula) {
-        return formula instanceof StateFormula.Not(StateFormula.And(List<StateFormula> denials)) && denials.contains(HAS_NO_PATH)
+        return formula instanceof StateFormula.Not(StateFormula.And(List<StateFormula> denials))
+                        && denials.contains(HAS_NO_PATH)
                 ? new StateFormula.Not(new StateFormula.And(denials.stream()
                         .filter(denial -> denial.equals(HAS_NO_PATH) || denial instanceof StateFormula.Marking)
                         .toList()))

@@ -1,15 +1,15 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.StationLine;
-import org.reachline.model.Transition;
-import java.util.stream.IntStream;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Transition;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.StationLine;
 
 /** Brings a claim's {@code fair} and {@code rare} lines into a cover. */
 final class FairLines {

@@ -111,7 +111,7 @@ public final class Ladder implements Decider {
             safety.postUnenteredModes();
             List<Runnable> work = new ArrayList<>();
             Supplier<ModeCluster> union = Suppliers.memoize(() -> ModeCluster.unionOf(clusters));
- for (WaitFamily family : WaitFamily.allOpen(board)) {
+            for (WaitFamily family : WaitFamily.allOpen(board)) {
                 (family.isLocal() ? clusters : List.of(union.get()))
                         .forEach(cluster -> work.add(() -> new WaitProof(board, cluster, family).prove(effort, time)));
             }

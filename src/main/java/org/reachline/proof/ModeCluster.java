@@ -1,12 +1,7 @@
 package org.reachline.proof;
 
-import org.reachline.proof.cover.SafetyQuery;
-import org.reachline.model.StateFormula.Fires;
-import org.reachline.model.ClaimScope;
-import org.reachline.model.Fairness;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.Fairness;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.InterfaceQuery;
+import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
@@ -47,7 +47,7 @@ final class ModeCluster {
     final List<Boundary> boundaries;
     final List<Integer> modes;
     final StationGraph graph;
- final Rungs rungs;
+    final Rungs rungs;
     final CoverRuns runs;
     final Refuter refuter;
 
@@ -84,8 +84,8 @@ final class ModeCluster {
         this.runs = runs;
         this.refuter = refuter;
         graph = new StationGraph(line, modes);
- rungs = new Rungs(graph);
- faults = new Reads(List.of(), List.of(line.anytimeTransitions()));
+        rungs = new Rungs(graph);
+        faults = new Reads(List.of(), List.of(line.anytimeTransitions()));
     }
 
     /** Returns the cluster of all modes, with all lemmas of those that it is made of. */
@@ -106,11 +106,10 @@ final class ModeCluster {
     }
 
     private Set<LineSwitch> findLoopingSwitches() {
- ZenoProof proof = new ZenoProof(line, List.of());
- return modes.stream()
+        ZenoProof proof = new ZenoProof(line, List.of());
+        return modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
-                .filter(change -> change.declared().urgent()
-                        && proof.mayRecur(change, line.switches()))
+                .filter(change -> change.declared().urgent() && proof.mayRecur(change, line.switches()))
                 .collect(Collectors.toSet());
     }
 
@@ -120,13 +119,15 @@ final class ModeCluster {
 
     /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
-        boolean isSliceOfHulls = rung.mostZones() == 1 && !isWholeLine(rung) ;
+        boolean isSliceOfHulls = rung.mostZones() == 1 && !isWholeLine(rung);
         return !isTooLarge(kind, rung) && (!isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES)));
     }
 
     /** No search is smaller than one for safety. */
- boolean isTooLarge(Class<?> kind, Rung rung) {
-        return excesses.stream().anyMatch(known -> (known.kind == kind || known.kind == SafetyQuery.class) && rung.isHarderThan(known.rung));
+    boolean isTooLarge(Class<?> kind, Rung rung) {
+        return excesses.stream()
+                .anyMatch(known ->
+                        (known.kind == kind || known.kind == SafetyQuery.class) && rung.isHarderThan(known.rung));
     }
 
     /** Returns nothing if the search passes the rung's budget. */
@@ -150,6 +151,14 @@ final class ModeCluster {
         return builder;
     }
 
+    /** Whether one of a station's {@code anytime} transitions comes where the station would wait, and so is no fault. */
+    boolean isOperators(Fires step, int station) {
+        return modes.stream()
+                .anyMatch(mode -> step.transitions().get(mode).stream()
+                        .map(line.mode(mode).transitionsOf().get(station)::indexOf)
+                        .anyMatch(boundaries.get(station).tracked()::contains));
+    }
+
     /** Returns a station's part of each input of another. */
     List<Fires> eventsSentBy(int station) {
         return boundaries.stream()
@@ -163,7 +172,9 @@ final class ModeCluster {
     /** Proves when inputs come, once for each kind of paths and each state of the {@link #lemmas}. */
     ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time) {
         return progressProofs
-                .computeIfAbsent(Arrays.asList(paths, lemmas), _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
+                .computeIfAbsent(
+                        Arrays.asList(paths, lemmas),
+                        _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
                 .get();
     }
 

@@ -33,8 +33,6 @@ final class PathProofs {
     /** The goals, each with the entries that were known to win when this pass began. */
     private final Map<PathGoal, BitSet> goals;
 
-    
-
     private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
     /** The goals for which a real run has been sought that shows them to fail, each with the stations that were exact. */
     private final Set<List<?>> sought = new HashSet<>();
@@ -44,7 +42,6 @@ final class PathProofs {
         this.goals = goals;
         this.time = time;
         this.effort = effort;
-        
     }
 
     void prove() {
@@ -113,7 +110,8 @@ final class PathProofs {
         Cover cover = builder.build();
         cluster.ask(cover, new PathQuery(asked, rung.mostZones()), rung).ifPresent(proofs -> {
             for (int index = 0; index < open.size(); index++) {
-                open.get(index).addWinningEntries(cover.lineModesOf(proofs.atEntry().get(2 * index + 1)));
+                open.get(index)
+                        .addWinningEntries(cover.lineModesOf(proofs.atEntry().get(2 * index + 1)));
                 open.get(index)
                         .post(
                                 cover.lineModesOf(proofs.everywhere().get(2 * index)),

@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import java.util.stream.IntStream;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.reachline.model.Fairness;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
@@ -23,7 +23,6 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /** Says a {@link PathGoal} in the terms of one cover, and adds to that the facts and signals which it needs. Use on one thread. */
 final class PathTranslator {
-    
 
     private final ModeCluster cluster;
     private final CoverBuilder builder;
@@ -85,7 +84,8 @@ final class PathTranslator {
 
     private PathFormula translateAnew(StateFormula formula) {
         return switch (formula) {
-            case StateFormula.AllUntil _ when formula.equals(ClaimForms.HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath());
+            case StateFormula.AllUntil _
+            when formula.equals(ClaimForms.HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath());
             case StateFormula.Marking marking -> factOf(marking.formulas());
             case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand));
             case StateFormula.And(List<StateFormula> operands) ->

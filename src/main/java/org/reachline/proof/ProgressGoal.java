@@ -40,9 +40,11 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                 new ProgressGoal(station, input, LineCondition.constant(false)).addSlicesOfSenders(cluster, attempts);
             }
             read.stream()
-                    .filter(part -> cluster.graph.counting.get(station) && part.stations().equals(only(station)))
+                    .filter(part -> cluster.graph.counting.get(station)
+                            && part.stations().equals(only(station)))
                     .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part))
-                    .forEach(goal -> attempts.add(goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
+                    .forEach(goal -> attempts.add(
+                            goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
         });
         return List.copyOf(attempts);
     }

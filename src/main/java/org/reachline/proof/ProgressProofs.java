@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.ProgressGoal.Attempt;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.ProgressGoal.Attempt;
 import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.Inevitable;
 import org.reachline.proof.cover.RegionQuery;
@@ -30,7 +30,6 @@ import org.reachline.proof.line.Reads;
  * progress spreads along the line, and no lemma rests on itself. Immutable once built.
  */
 final class ProgressProofs {
-    
 
     private final ModeCluster cluster;
     private final TimeProofs time;
@@ -43,8 +42,6 @@ final class ProgressProofs {
      * @param acrossRestarts whether some of those keep nothing. The cluster then has all modes.
      */
     record AllPaths(Fairness fairness, Set<LineSwitch> switches, boolean acrossRestarts) {}
-
-    
 
     /** @param paths those on each of which a goal must come, or null if it is enough that some path by steps has it */
     ProgressProofs(ModeCluster cluster, TimeProofs time, @Nullable AllPaths paths) {
@@ -100,18 +97,22 @@ final class ProgressProofs {
         RegionQuery query;
         if (paths == null) {
             addSurePaths(builder, given).forEach(lemma -> operators.add(lemma.operators()));
-            query = new RegionQuery(observables.size(), goal, state, null, addOperators(builder, attempt, operators), NONE);
+            query = new RegionQuery(
+                    observables.size(), goal, state, null, addOperators(builder, attempt, operators), NONE);
         } else {
             if (paths.acrossRestarts) {
                 builder.have(CoverBuilder.Switches.ALL);
             }
             FairSignals lines = withLemmas(FairLines.signalsIn(builder, paths.fairness), builder, given);
-            query = new RegionQuery(observables.size(), goal, state, lines, List.of(), builder.mark(paths.switches::contains));
+            query = new RegionQuery(
+                    observables.size(), goal, state, lines, List.of(), builder.mark(paths.switches::contains));
         }
         Cover cover = builder.build();
         return cluster.ask(cover, query, rung).map(regions -> {
             List<LineCondition> byCoverMode = regions.modes().stream()
-                    .map(split -> split.sure().isEmpty() ? LineCondition.constant(false) : ProgressLemma.regionOf(split, observables))
+                    .map(split -> split.sure().isEmpty()
+                            ? LineCondition.constant(false)
+                            : ProgressLemma.regionOf(split, observables))
                     .toList();
             Map<Integer, LineCondition> region = new HashMap<>();
             cluster.modes.forEach(mode -> region.put(mode, byCoverMode.get(cover.modeOf(mode))));
@@ -130,12 +131,13 @@ final class ProgressProofs {
                 .toList();
     }
 
-    /** Adds each {@code anytime} transition that the cover shows to a list, and returns their signals. */
+    /** Adds each operator's transition to a list, and returns their signals. A path that needed a fault would let the opponent have it too. */
     private List<Integer> addOperators(CoverBuilder builder, Attempt attempt, List<Fires> operators) {
         List<Integer> signals = new ArrayList<>();
         attempt.slice().stations().stream()
                 .boxed()
-                .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream())
+                .flatMap(station -> cluster.line.anytimeTransitionsOf(station).stream()
+                        .filter(step -> cluster.isOperators(step, station)))
                 .forEach(operator -> builder.signal(operator).ifPresent(signal -> {
                     operators.add(operator);
                     signals.add(signal);
@@ -176,6 +178,7 @@ final class ProgressProofs {
     private static Inevitable inCover(ProgressLemma lemma, CoverBuilder builder) {
         return new Inevitable(
                 builder.fact(mode -> lemma.region().getOrDefault(mode, LineCondition.constant(false)), false),
-                builder.signal(lemma.goal().steps()).orElseThrow(), builder.fact(_ -> lemma.goal().state(), true));
+                builder.signal(lemma.goal().steps()).orElseThrow(),
+                builder.fact(_ -> lemma.goal().state(), true));
     }
 }

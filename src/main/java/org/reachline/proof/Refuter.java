@@ -1,9 +1,8 @@
 package org.reachline.proof;
 
-import org.reachline.proof.cover.CoverSearch;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.reachline.decide.Board;
 import org.reachline.model.Move;
 import org.reachline.proof.cover.BreakableQuery;
 import org.reachline.proof.cover.CoverRun;
+import org.reachline.proof.cover.CoverSearch;
 import org.reachline.proof.cover.RunSearch;
 import org.reachline.proof.cover.SafetyQuery;
 import org.reachline.proof.line.Cover;
@@ -37,7 +37,7 @@ final class Refuter {
     static final String WORDS = "a search along a failed proof";
 
     /** A cluster in which so many searches have passed their budget gets no more. */
-    private static final int MOST_SEARCHES_IN_VAIN = 4;
+    private static final int MOST_SEARCHES_IN_VAIN = 2;
 
     private final Multiset<List<Integer>> tooLarge = ConcurrentHashMultiset.create();
 
@@ -66,8 +66,10 @@ final class Refuter {
 
     /** Seeks a real run that breaks a query, and posts all that it and walks after it show. */
     void seek(ModeCluster cluster, Rung rung, Reads reads, Poser poser) {
- if (!isAffordable(cluster)) { return; }
- CoverBuilder builder = cluster.newCover(rung, reads);
+        if (!isAffordable(cluster)) {
+            return;
+        }
+        CoverBuilder builder = cluster.newCover(rung, reads);
         Function<Cover, BreakableQuery> query = poser.apply(builder);
         Cover cover = builder.build();
         explore(cluster, cover, search -> RunSearch.breaking(search, query.apply(cover)))
@@ -80,8 +82,10 @@ final class Refuter {
 
     /** Returns real moves to a state of one mode that looks like the end of a cover's run. */
     Optional<List<Move>> follow(ModeCluster cluster, CoverRun run, CoverBuilder builder, Cover cover, int mode) {
- if (!isAffordable(cluster)) { return Optional.empty(); }
- List<IntFunction<LineCondition>> sights = sightsOf(run, builder, cover);
+        if (!isAffordable(cluster)) {
+            return Optional.empty();
+        }
+        List<IntFunction<LineCondition>> sights = sightsOf(run, builder, cover);
         IntFunction<LineCondition> last = sights.getLast();
         sights.add(own -> own == mode ? last.apply(own) : LineCondition.constant(false));
         return realRun(cluster, sights, _ -> _ -> new SafetyQuery(List.of(), new BitSet(), false, 1), true);
@@ -122,7 +126,8 @@ final class Refuter {
         return mostWork > 0 && tooLarge.count(cluster.modes) < MOST_SEARCHES_IN_VAIN;
     }
 
-    private Optional<CoverRun> explore(ModeCluster cluster, Cover cover, Function<CoverSearch, Optional<CoverRun>> search) {
+    private Optional<CoverRun> explore(
+            ModeCluster cluster, Cover cover, Function<CoverSearch, Optional<CoverRun>> search) {
         Optional<Optional<CoverRun>> ended = runs.explore(cover.net(), mostWork, search.andThen(Optional::of));
         if (ended.isEmpty()) {
             tooLarge.add(cluster.modes);

@@ -29,7 +29,7 @@ record RunOutPolicy(Fairness fairness, Fires operators) {
         List<Fires> rare = new ArrayList<>();
         for (int station : cluster.graph.stations.stream().toArray()) {
             for (Fires step : cluster.line.anytimeTransitionsOf(station)) {
-                boolean taken = (isAmong(step, declared.fair()) || isOperators(step, station, cluster))
+                boolean taken = (isAmong(step, declared.fair()) || cluster.isOperators(step, station))
                         && !isAmong(step, declared.rare())
                         && !takesFrom(step, awaited, cluster);
                 (taken ? operators : rare).add(step);
@@ -63,14 +63,8 @@ record RunOutPolicy(Fairness fairness, Fires operators) {
         return lines.stream()
                 .anyMatch(line -> IntStream.range(0, steps.transitions().size())
                         .anyMatch(mode -> !Collections.disjoint(
-                                steps.transitions().get(mode), line.transitions().get(mode))));
-    }
-
-    private static boolean isOperators(Fires step, int station, ModeCluster cluster) {
-        return cluster.modes.stream()
-                .anyMatch(mode -> step.transitions().get(mode).stream()
-                        .map(cluster.line.mode(mode).transitionsOf().get(station)::indexOf)
-                        .anyMatch(cluster.boundaries.get(station).tracked()::contains));
+                                steps.transitions().get(mode),
+                                line.transitions().get(mode))));
     }
 
     private static boolean takesFrom(Fires step, BitSet places, ModeCluster cluster) {

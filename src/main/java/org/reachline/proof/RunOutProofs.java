@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import org.jspecify.annotations.Nullable;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.PathFormula;
@@ -55,7 +55,8 @@ final class RunOutProofs {
         switches.forEach(change -> change.guard().forEachPart(parts::add));
         for (long before = -1; before != ceasedCount(); ) {
             before = ceasedCount();
-            cluster.graph.stations.stream().forEach(station -> slicesOf(station).forEach(rung -> settle(station, rung, parts)));
+            cluster.graph.stations.stream()
+                    .forEach(station -> slicesOf(station).forEach(rung -> settle(station, rung, parts)));
         }
         opening = switches.stream()
                 .filter(change -> comesToHold(change.guard(), change.source()))
@@ -69,7 +70,8 @@ final class RunOutProofs {
     /** A buffer shows that its stock runs out only if it is exact. One at a time is enough. */
     private Stream<Rung> slicesOf(int station) {
         BitSet slice = cluster.graph.withThoseReadBy(StationGraph.only(station));
-        Stream<BitSet> buffers = StationGraph.both(slice, cluster.graph.counting).stream().mapToObj(StationGraph::only);
+        Stream<BitSet> buffers =
+                StationGraph.both(slice, cluster.graph.counting).stream().mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
                 .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION));
     }
@@ -89,8 +91,7 @@ final class RunOutProofs {
                 Stream.concat(policy.fairness().rare().stream(), ceasedInputsOf(rung.stations()))
                         .toList());
         CoverBuilder builder = cluster.newCover(rung, FairLines.addTo(new Reads(List.of(), events), lines));
-        PathFormula.FairSignals signals =
-                inputs.withLemmas(FairLines.signalsIn(builder, lines), builder, rung);
+        PathFormula.FairSignals signals = inputs.withLemmas(FairLines.signalsIn(builder, lines), builder, rung);
         List<PathQuery.Asked> asked = new ArrayList<>();
         List<BitSet> results = new ArrayList<>();
         for (LineCondition.Part part : parts) {
@@ -141,7 +142,9 @@ final class RunOutProofs {
         builder.signal(policy.operators())
                 .ifPresent(operators -> opening.forEach(change -> builder.add(new SurePath(
                         builder.fact(mode -> LineCondition.constant(mode == change.source()), false),
-                        NONE, NONE, builder.mark(change::equals),
+                        NONE,
+                        NONE,
+                        builder.mark(change::equals),
                         operators))));
     }
 }

@@ -48,7 +48,7 @@ final class Rungs {
             slices.forEach(slice -> addSlice(exact, slice, own, effort, rungs));
         }
         slices.forEach(slice -> addSlice(union(exact, graph.counting), slice, own, effort, rungs));
-        if (effort.compareTo(Effort.LARGE_LINE) >= 0) {
+        if (effort.hasLemmas()) {
             slices.forEach(slice -> addSlice(union(exact, graph.composite), slice, own, effort, rungs));
         }
         return List.copyOf(rungs);

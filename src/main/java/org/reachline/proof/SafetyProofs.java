@@ -100,10 +100,14 @@ final class SafetyProofs {
             byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.slices(home, effort), duties));
             if (effort.hasLemmas()) {
                 wanted.stream()
-                        .collect(groupingBy(duty -> duty.subject().reads().stations(line, cluster.modes), LinkedHashMap::new, toList()))
+                        .collect(groupingBy(
+                                duty -> duty.subject().reads().stations(line, cluster.modes),
+                                LinkedHashMap::new,
+                                toList()))
                         .forEach((named, duties) -> climb(cluster, cluster.rungs.slices(named, named, effort), duties));
             }
-            if (cluster.lemmas.equals(before)) { climb(
+            if (cluster.lemmas.equals(before)) {
+                climb(
                         cluster,
                         cluster.rungs.lines(new BitSet(), effort).stream()
                                 .limit(1)

@@ -1,7 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.LineSwitch;
-import java.util.stream.Collectors;
 import static org.reachline.proof.cover.CoverQuery.NONE;
 
 import com.google.common.base.Functions;
@@ -14,6 +12,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
@@ -26,6 +25,7 @@ import org.reachline.proof.cover.WaitSides;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 

@@ -1,18 +1,18 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.Station;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.ordering.StrongParts;
 import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.Station;
 import org.reachline.proof.line.StationLine;
 
 /**
@@ -37,9 +37,8 @@ final class ZenoProof {
     boolean areRuledOut(List<Integer> modes, List<LineSwitch> switches) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
-        List<LineSwitch> recurring = keeping.stream()
-                .filter(change -> mayRecur(change, keeping))
-                .toList();
+        List<LineSwitch> recurring =
+                keeping.stream().filter(change -> mayRecur(change, keeping)).toList();
         return !mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))
                 && StrongParts.of(graphOf(modes, recurring)).stream()
                         .allMatch(part -> areRuledOutWithin(part, recurring));

@@ -16,7 +16,7 @@ final class Arena {
     final CoverGraph graph;
     final CoverSearch search;
     final BitSet reached = new BitSet();
- final int reachedCount;
+    final int reachedCount;
 
     /** The markings in which time cannot pass without end. */
     final BitSet limited = new BitSet();
@@ -42,8 +42,6 @@ final class Arena {
         void accept(int member, int marking);
     }
 
-    
-
     Arena(CoverGraph graph, CoverSearch search) {
         this.graph = graph;
         this.search = search;
@@ -55,7 +53,7 @@ final class Arena {
             }
         }
         reachedCount = reached.cardinality();
- firstSource = search.memory().newInts(graph.size() + 2L);
+        firstSource = search.memory().newInts(graph.size() + 2L);
         sources = search.memory().newInts(graph.firstEdge(graph.size()));
         renamings = search.memory().newInts(graph.symmetry.isTrivial() ? 0 : sources.length);
         for (int edge = 0; edge < sources.length; edge++) {
@@ -180,7 +178,8 @@ final class Arena {
                     && anyEdge(
                             source,
                             edge -> isTaken(edge)
-                                    && found.get(orbit.after(graph.renaming(edge), member)).get(graph.knownTarget(edge))
+                                    && found.get(orbit.after(graph.renaming(edge), member))
+                                            .get(graph.knownTarget(edge))
                                     && edges.test(edge))) {
                 found.get(member).set(source);
                 pending.push(source);

@@ -24,6 +24,9 @@ import org.reachline.proof.cover.CoverTransition.Start;
  *     for a move that starts otherwise
  * @param waitsOn the place that must have been left alone for some time before its option can be taken, or {@link CoverQuery#NONE}
  * @param group is equal for moves among which a path may choose: where one of them is real, so are all
+ * @param starter the one exact transition that it starts with, if that falls due and has windows, or {@link CoverQuery#NONE}
+ * @param timer is equal for moves whose starters have the same windows, so that a path may fire any of them in place of another. It is
+ *     {@link CoverQuery#NONE} if there is no starter.
  * @param change is null for a step
  */
 record CoverMove(
@@ -42,6 +45,8 @@ record CoverMove(
         int option,
         int waitsOn,
         int group,
+        int starter,
+        int timer,
         @Nullable CoverSwitch change) {
     boolean isExit() {
         return change != null && change.target() == CoverSwitch.EXIT;

@@ -11,7 +11,12 @@ import org.reachline.model.Rules;
  * @param entries the modes in whose declared marking a run may begin
  */
 public record CoverNet(
-        Rules rules, List<Integer> tokenLimits, List<CoverMode> modes, BitSet entries, List<CoverSwitch> switches, List<SurePath> surePaths) {
+        Rules rules,
+        List<Integer> tokenLimits,
+        List<CoverMode> modes,
+        BitSet entries,
+        List<CoverSwitch> switches,
+        List<SurePath> surePaths) {
     /** No window, cap or measured time is longer, so that sums of bounds fit an int. */
     public static final int LONGEST_TIME = 1 << 27;
 

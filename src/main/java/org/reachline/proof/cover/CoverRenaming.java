@@ -1,7 +1,6 @@
 package org.reachline.proof.cover;
 
 import java.util.Comparator;
-import org.reachline.proof.cover.PathFormula.Settles;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.proof.cover.PathFormula.All;
@@ -16,6 +15,7 @@ import org.reachline.proof.cover.PathFormula.HasFairPath;
 import org.reachline.proof.cover.PathFormula.MovesOrEnds;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.Settles;
 import org.reachline.proof.cover.PathFormula.Unknown;
 import org.reachline.proof.cover.PathFormula.WaitsEnd;
 
@@ -76,18 +76,26 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
             case Fact(int surely, int maybe) -> new Fact(fact(surely), fact(maybe));
             case Unknown _, FallsDue _, HasEdge _ -> formula;
             case MovesOrEnds(int planned, int endingExits) -> new MovesOrEnds(fact(planned), endingExits);
-            case HasFairPath(FairSignals lines, List<Integer> unavoidable) -> new HasFairPath(new FairSignals(signalsOf(lines.fair()), signalsOf(lines.rare()), List.of()), signalsOf(unavoidable));
+            case HasFairPath(FairSignals lines, List<Integer> unavoidable) ->
+                new HasFairPath(
+                        new FairSignals(signalsOf(lines.fair()), signalsOf(lines.rare()), List.of()),
+                        signalsOf(unavoidable));
             case FollowsFrom(PathFormula sufficient) -> new FollowsFrom(of(sufficient));
             case Negation(PathFormula operand) -> new Negation(of(operand));
             case All(List<PathFormula> operands) ->
-                new All(operands.stream().map(this::of).sorted(Comparator.comparing(Object::toString)).toList());
+                new All(operands.stream()
+                        .map(this::of)
+                        .sorted(Comparator.comparing(Object::toString))
+                        .toList());
             case CanReach reach -> of(reach);
-            case CanReachAfter _, MustReach _, WaitsEnd _, Settles _ -> throw new IllegalArgumentException("this formula is judged without symmetry");
+            case CanReachAfter _, MustReach _, WaitsEnd _, Settles _ ->
+                throw new IllegalArgumentException("this formula is judged without symmetry");
         };
     }
 
     SurePath of(SurePath path) {
-        return new SurePath(fact(path.region()), signal(path.signal()), fact(path.state()), path.opens(), signal(path.operators()));
+        return new SurePath(
+                fact(path.region()), signal(path.signal()), fact(path.state()), path.opens(), signal(path.operators()));
     }
 
     CanReach of(CanReach reach) {

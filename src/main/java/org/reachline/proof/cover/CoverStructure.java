@@ -46,7 +46,7 @@ final class CoverStructure {
         IntStream.range(0, modes.length)
                 .forEach(mode -> addMode(modes[mode], net.modes().get(mode)));
         net.switches().forEach(this::addSwitch);
- net.surePaths().forEach(this::addSurePath);
+        net.surePaths().forEach(this::addSurePath);
     }
 
     static List<CoverRenaming> swapsOf(CoverNet net, Fixed fixed) {
@@ -216,8 +216,11 @@ final class CoverStructure {
             int vertex = part(facts[region], "sure path", opens);
             link(vertex, signals[operators], "operators");
             if (signal != CoverQuery.NONE) {
-                link(vertex, signals[signal], "goal"); }
- if (state != CoverQuery.NONE) { link(vertex, facts[state], "goal"); }
+                link(vertex, signals[signal], "goal");
+            }
+            if (state != CoverQuery.NONE) {
+                link(vertex, facts[state], "goal");
+            }
         }
     }
 

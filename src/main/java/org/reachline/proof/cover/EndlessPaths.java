@@ -1,16 +1,16 @@
 package org.reachline.proof.cover;
 
-import org.reachline.proof.cover.PathFormula.Inevitable;
-import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.reachline.model.ordering.StrongParts;
 import org.reachline.proof.cover.PathFormula.FairSignals;
+import org.reachline.proof.cover.PathFormula.Inevitable;
 
 /**
  * Finds the markings of a cover from which a real path may stay among some markings and edges for ever, while time diverges and
@@ -95,12 +95,16 @@ final class EndlessPaths {
                             inner.intStream().noneMatch(edge -> graph.move(edge).has(signal)))
                     .toList();
             List<Inevitable> overdue = fairness.lemmas().stream()
-                    .filter(lemma -> inner.intStream().noneMatch(edge -> graph.move(edge).has(lemma.signal())) && part.stream().noneMatch(marking -> graph.holds(lemma.state(), marking)))
+                    .filter(lemma ->
+                            inner.intStream().noneMatch(edge -> graph.move(edge).has(lemma.signal()))
+                                    && part.stream().noneMatch(marking -> graph.holds(lemma.state(), marking)))
                     .toList();
             BitSet restarted = new BitSet();
             inner.forEach(edge -> restarted.or(graph.move(edge).restarts()));
             Set<Integer> rest = Set.copyOf(part.stream()
-                    .filter(marking -> !hasIdleClock(marking, arena.boundedIn, restarted) && overdue.stream().noneMatch(lemma -> graph.holds(lemma.region(), marking)) && !surelyCanFire(marking, missed, restarted))
+                    .filter(marking -> !hasIdleClock(marking, arena.boundedIn, restarted)
+                            && overdue.stream().noneMatch(lemma -> graph.holds(lemma.region(), marking))
+                            && !surelyCanFire(marking, missed, restarted))
                     .toList());
             boolean lostEdges = false;
             for (int marking : rest) {
@@ -118,7 +122,8 @@ final class EndlessPaths {
     /** Whether time passes in some marking of a part that no clock stops for good. */
     private boolean letsTimeDiverge(Set<Integer> part, BitSet restarted) {
         return part.stream()
-                .anyMatch(marking -> !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
+                .anyMatch(marking ->
+                        !graph.deadlines(marking).urgent && !hasIdleClock(marking, arena.stoppedBy, restarted));
     }
 
     private IntArrayList innerEdges(Set<Integer> part) {
@@ -134,9 +139,10 @@ final class EndlessPaths {
     }
 
     /** Whether a marking is in the set of some place whose clock does not restart. */
- private boolean hasIdleClock(int marking, Map<Integer, BitSet> byPlace, BitSet restarted) {
+    private boolean hasIdleClock(int marking, Map<Integer, BitSet> byPlace, BitSet restarted) {
         for (int place : graph.deadlines(marking).places) {
-            BitSet own = byPlace.get(place); if (own != null && own.get(marking) && !restarted.get(place)) {
+            BitSet own = byPlace.get(place);
+            if (own != null && own.get(marking) && !restarted.get(place)) {
                 return true;
             }
         }

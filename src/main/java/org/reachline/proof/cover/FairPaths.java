@@ -37,14 +37,16 @@ final class FairPaths {
     }
 
     /** Whether the path may have to take an edge that is rare, or that leaves the cover. */
-    private static boolean isDoubtful(Arena arena, int marking, int edge, FairSignals lines, List<Integer> unavoidable) {
+    private static boolean isDoubtful(
+            Arena arena, int marking, int edge, FairSignals lines, List<Integer> unavoidable) {
         CoverMove move = arena.graph.move(edge);
         if (move.isUrgentSwitch()) {
             return move.isExit();
         }
         return arena.isTaken(edge)
                 && hasAny(move, lines.rare())
-                && (hasAny(move, lines.fair()) || (move.natural() && hasAny(move, unavoidable) && !hasRival(arena, marking, move, lines)));
+                && (hasAny(move, lines.fair())
+                        || (move.natural() && hasAny(move, unavoidable) && !hasRival(arena, marking, move, lines)));
     }
 
     private static boolean hasRival(Arena arena, int marking, CoverMove rare, FairSignals lines) {

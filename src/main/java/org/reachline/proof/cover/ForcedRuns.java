@@ -60,7 +60,7 @@ final class ForcedRuns {
             domain.or(arena.waitingOn.getOrDefault(way.place, NOWHERE));
         } else {
             int goal = way.path.state();
- domain.or(goal == NONE ? arena.reached : arena.where(marking -> !graph.holds(goal, marking)));
+            domain.or(goal == NONE ? arena.reached : arena.where(marking -> !graph.holds(goal, marking)));
         }
         domain.and(game.through.get(way.goal));
         return domain;

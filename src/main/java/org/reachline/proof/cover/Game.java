@@ -19,7 +19,7 @@ import org.reachline.proof.cover.PathFormula.CanReach;
  * <ul>
  *   <li>It takes a sure option or switch at once.
  *   <li>It lets the line run by itself: no switch, no {@code anytime} step, and each step when it is due. The opponent then picks the time
- *       and the group of each step, and the prover a step within that group. Time diverges on such a run. So the run must leave any set
+ *       and the group of each step, and the prover a step within that group, or another starter with the same windows. Time diverges on such a run. So the run must leave any set
  *       of markings in which one clock has a bound and does not restart. If an operator's step waits for that clock, the prover takes it
  *       once the clock has come so far.
  *   <li>It follows a {@link SurePath}, whose steps the opponent picks.
@@ -84,7 +84,9 @@ final class Game {
                 if (!adopted.get(index)) {
                     int gained = gains.size();
                     adopted.set(index);
-                    play(adopted.get(0, paths.size()).stream().mapToObj(paths::get).toList());
+                    play(adopted.get(0, paths.size()).stream()
+                            .mapToObj(paths::get)
+                            .toList());
                     adopted.set(index, gains.size() > gained);
                 }
             }
@@ -179,12 +181,33 @@ final class Game {
     }
 
     boolean eachNaturalGroupWins(int marking, IntPredicate wins) {
-        return eachGroupWins(
-                marking,
-                graph.firstEdge(marking),
-                graph.firstEdge(marking + 1),
-                edge -> graph.move(edge).natural(),
-                wins);
+        int first = graph.firstEdge(marking);
+        int last = graph.firstEdge(marking + 1);
+        for (int edge = first, end; edge < last; edge = end) {
+            end = arena.endOfGroup(marking, edge);
+            if (graph.move(edge).natural()
+                    && !eachGroupWins(marking, edge, end, _ -> true, wins)
+                    && !hasWinningRival(marking, graph.move(edge), wins)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether the prover wins by another starter that is due whenever a move's is, whatever that forces. */
+    private boolean hasWinningRival(int marking, CoverMove move, IntPredicate wins) {
+        return move.timer() != CoverQuery.NONE
+                && arena.anyEdge(
+                        marking,
+                        rival -> graph.move(rival).timer() == move.timer()
+                                && graph.move(rival).starter() != move.starter()
+                                && eachGroupWins(
+                                        marking,
+                                        graph.firstEdge(marking),
+                                        graph.firstEdge(marking + 1),
+                                        edge -> graph.move(edge).starter()
+                                                == graph.move(rival).starter(),
+                                        wins));
     }
 
     boolean hasWinningOption(int marking, IntPredicate usable, IntPredicate wins) {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
@@ -38,6 +39,7 @@ final class ModeMoves {
 
     private final Map<IntArrayList, CoverMove> steps = new HashMap<>();
     private final Map<List<?>, Integer> groups = new HashMap<>();
+    private final Map<Set<Take>, Integer> timers = new HashMap<>();
     private final IntArrayList key = new IntArrayList();
 
     ModeMoves(CoverNet cover, int index, MarkingFields fields, List<CoverMove> all) {
@@ -127,6 +129,11 @@ final class ModeMoves {
         BitSet sent = hit(mode.ports().stream().map(CoverMode.Port::senders).toList(), members);
         boolean single = starters.size() == 1;
         int option = single ? optionOf(starters.getFirst()) : NO_OPTION;
+        boolean natural = single && own.get(starters.getFirst()).start() == Start.DUE;
+        int starter =
+                natural && option == NO_OPTION && own.get(starters.getFirst()).origin() == Origin.EXACT
+                        ? starters.getFirst()
+                        : CoverQuery.NONE;
         return new CoverMove(
                 all.size(),
                 members,
@@ -147,13 +154,17 @@ final class ModeMoves {
                                 .filter(port -> mode.ports().get(port).onInterface())
                                 .toArray(),
                         taken.stream().toArray()),
-                single && own.get(starters.getFirst()).start() == Start.DUE,
+                natural,
                 ownStartOf(starters),
                 option,
                 option == NO_OPTION ? CoverQuery.NONE : waitedPlaceOf(option),
                 single && members.size() == withTwins.size()
                         ? groupOf(starters.getFirst(), option, members, windows)
                         : groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
+                starter,
+                starter == CoverQuery.NONE
+                        ? starter
+                        : timers.computeIfAbsent(Set.of(net.timedTakes(starter)), _ -> timers.size()),
                 null);
     }
 
@@ -237,6 +248,8 @@ final class ModeMoves {
                 NO_OPTION,
                 CoverQuery.NONE,
                 groups.computeIfAbsent(List.of(all.size()), _ -> groups.size()),
+                CoverQuery.NONE,
+                CoverQuery.NONE,
                 change);
         all.add(move);
         return move;

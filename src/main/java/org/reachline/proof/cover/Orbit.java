@@ -1,14 +1,14 @@
 package org.reachline.proof.cover;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ordering.Orders;
@@ -20,7 +20,7 @@ import org.reachline.model.ordering.Orders;
 final class Orbit<T> {
     private static final int MOST_MEMBERS = 5_000;
 
- /** The first is the thing itself. */
+    /** The first is the thing itself. */
     final List<T> members;
 
     private final Symmetry symmetry;
@@ -43,7 +43,8 @@ final class Orbit<T> {
     }
 
     /** Returns nothing if there are more than some number. */
-    static <T> Optional<List<T>> membersOf(List<CoverRenaming> swaps, T first, BiFunction<CoverRenaming, T, T> renamed, int most) {
+    static <T> Optional<List<T>> membersOf(
+            List<CoverRenaming> swaps, T first, BiFunction<CoverRenaming, T, T> renamed, int most) {
         List<T> members = new ArrayList<>(List.of(first));
         Set<T> seen = new HashSet<>(members);
         for (int index = 0; index < members.size() && members.size() <= most; index++) {

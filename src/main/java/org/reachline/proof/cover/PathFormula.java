@@ -68,5 +68,5 @@ public sealed interface PathFormula {
     record FairSignals(List<Integer> fair, List<Integer> rare, List<Inevitable> lemmas) {}
 
     /** A lemma on the paths that the lines leave and whose time diverges: after each state of a region comes a step with a signal, or a state in which a fact may hold. */
- record Inevitable(int region, int signal, int state) {}
+    record Inevitable(int region, int signal, int state) {}
 }

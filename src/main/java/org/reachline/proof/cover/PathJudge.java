@@ -1,6 +1,5 @@
 package org.reachline.proof.cover;
 
-import org.reachline.proof.cover.PathFormula.Settles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -21,6 +20,7 @@ import org.reachline.proof.cover.PathFormula.HasFairPath;
 import org.reachline.proof.cover.PathFormula.MovesOrEnds;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.Settles;
 import org.reachline.proof.cover.PathFormula.Unknown;
 import org.reachline.proof.cover.PathFormula.WaitsEnd;
 
@@ -33,7 +33,7 @@ final class PathJudge {
     private final CoverGraph graph;
     private final boolean switching;
     private final Map<PathFormula, BitSet> known = new HashMap<>();
- private final Map<FairSignals, EndlessPaths> endless = new HashMap<>();
+    private final Map<FairSignals, EndlessPaths> endless = new HashMap<>();
 
     /** @param switching whether paths may take switches */
     PathJudge(Arena arena, boolean switching) {
@@ -67,14 +67,16 @@ final class PathJudge {
                 common(operands.stream().map(this::surely).toList());
             case CanReach reach -> surelyReaching(reach);
             case CanReachAfter(int signal, List<Integer> goals) -> {
-                Game game = gameOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE));
+                Game game =
+                        gameOf(new CanReach(PathFormula.TRUE, new Negation(PathFormula.TRUE), goals, CoverQuery.NONE));
                 game.solve();
                 yield arena.where(marking -> game.winsAfter(signal, marking));
             }
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
             case MovesOrEnds ends ->
                 arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
-            case HasFairPath(FairSignals fairness, List<Integer> unavoidable) -> FairPaths.from(arena, withRenamings(fairness), withRenamings(unavoidable), switching);
+            case HasFairPath(FairSignals fairness, List<Integer> unavoidable) ->
+                FairPaths.from(arena, withRenamings(fairness), withRenamings(unavoidable), switching);
             case Settles settles -> settling(settles);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
@@ -93,7 +95,9 @@ final class PathJudge {
                     FollowsFrom _,
                     FallsDue _,
                     HasEdge _,
-                    CanReachAfter _, Settles _, MustReach _,
+                    CanReachAfter _,
+                    Settles _,
+                    MustReach _,
                     WaitsEnd _ -> arena.reached;
         };
     }
@@ -124,7 +128,10 @@ final class PathJudge {
                 settles.fairness(), lines -> EndlessPaths.among(arena, arena.reached, edge -> !isSwitch(edge), lines));
         BitSet restless = arena.where(marking -> paths.divergent.get(marking)
                 && ((settles.fact() != CoverQuery.NONE && !graph.holds(settles.fact(), marking))
-                        || arena.anyEdge(marking, edge -> paths.repeating.get(edge) && graph.move(edge).has(settles.signal()))));
+                        || arena.anyEdge(
+                                marking,
+                                edge -> paths.repeating.get(edge)
+                                        && graph.move(edge).has(settles.signal()))));
         return arena.allBut(arena.reaching(restless, arena.reached, edge -> !isSwitch(edge)));
     }
 

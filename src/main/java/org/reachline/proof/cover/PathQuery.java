@@ -10,9 +10,9 @@ import java.util.function.Function;
 /** Asks in which modes some formulas about paths hold. They share one search. */
 public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQuery<PathQuery.Proofs> {
     /** Each renaming of a formula is judged, so symmetry does not pay if one has more. */
- private static final int MOST_RENAMINGS = 200;
+    private static final int MOST_RENAMINGS = 200;
 
- /** A formula, and whether its paths may take switches. */
+    /** A formula, and whether its paths may take switches. */
     public record Asked(PathFormula formula, boolean switching) {}
 
     /**
@@ -57,8 +57,12 @@ public record PathQuery(List<Asked> formulas, int mostZones) implements CoverQue
 
     private List<CoverRenaming> swapsFor(CoverSearch search) {
         List<PathFormula> all = formulas.stream().map(Asked::formula).toList();
-        List<CoverRenaming> swaps = all.stream().allMatch(CoverRenaming::suits) ? search.findSwaps(CoverStructure.Fixed.NOTHING) : List.of();
-        return all.stream().allMatch(formula -> Orbit.membersOf(swaps, formula, CoverRenaming::of, MOST_RENAMINGS).isPresent())
+        List<CoverRenaming> swaps = all.stream().allMatch(CoverRenaming::suits)
+                ? search.findSwaps(CoverStructure.Fixed.NOTHING)
+                : List.of();
+        return all.stream()
+                        .allMatch(formula -> Orbit.membersOf(swaps, formula, CoverRenaming::of, MOST_RENAMINGS)
+                                .isPresent())
                 ? swaps
                 : List.of();
     }

@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.proof.cover.PathFormula.CanReach;
-import org.reachline.proof.cover.PathFormula.FairSignals;
 import org.reachline.proof.cover.PathFormula.Fact;
+import org.reachline.proof.cover.PathFormula.FairSignals;
 
 /**
  * Asks under which values of the cover's first facts a goal is sure to come: a step with a signal, or a state with a fact.
@@ -41,12 +41,9 @@ public record RegionQuery(
         search.run(graph, _ -> 1);
         Arena arena = new Arena(graph, search);
         BitSet atGoal = arena.where(marking -> graph.holds(state, marking));
- if (fairness != null) {
+        if (fairness != null) {
             BitSet avoiding = EndlessPaths.from(
-                    arena, arena.allBut(atGoal), edge -> mayTake(graph.move(edge)),
-                    _ -> false,
-                    new BitSet(),
-                    fairness);
+                    arena, arena.allBut(atGoal), edge -> mayTake(graph.move(edge)), _ -> false, new BitSet(), fairness);
             return new Regions(splits(arena, arena.allBut(avoiding)), new BitSet());
         }
         // To get away from an open urgent switch, a path might need a fault, which would then be allowed on all others.

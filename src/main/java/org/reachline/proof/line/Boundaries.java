@@ -66,7 +66,9 @@ public final class Boundaries {
                                 ports.getOrDefault(station.index(), Map.of()).keySet()),
                         List.copyOf(finder.tracked.get(station.index())),
                         List.of()))
-                .map(boundary -> boundary.station().composite() || line.isCounting(boundary.station()) ? boundary.showing(sent, line) : boundary)
+                .map(boundary -> boundary.station().composite() || line.isCounting(boundary.station())
+                        ? boundary.showing(sent, line)
+                        : boundary)
                 .toList();
     }
 

@@ -48,7 +48,9 @@ public record Boundary(
     public List<LineCondition> observedConditions() {
         BitSet alone = new BitSet();
         alone.set(station.index());
-        return observables.stream().<LineCondition>map(formula -> new LineCondition.Part(alone, formula)).toList();
+        return observables.stream()
+                .<LineCondition>map(formula -> new LineCondition.Part(alone, formula))
+                .toList();
     }
 
     static boolean isAlone(BitSet stations, int station) {

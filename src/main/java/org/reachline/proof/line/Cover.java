@@ -1,8 +1,8 @@
 package org.reachline.proof.line;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.reachline.proof.cover.CoverNet;

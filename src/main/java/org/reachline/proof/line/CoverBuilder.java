@@ -1,6 +1,5 @@
 package org.reachline.proof.line;
 
-import org.reachline.proof.cover.SurePath;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import org.reachline.proof.cover.CoverRun;
 import org.reachline.proof.cover.CoverSwitch;
 import org.reachline.proof.cover.CoverTransition;
 import org.reachline.proof.cover.Logic;
+import org.reachline.proof.cover.SurePath;
 
 /**
  * Builds a cover of some modes of a line, to which no switch that keeps anything leads from any other. A run may begin wherever the model
@@ -45,7 +45,7 @@ public final class CoverBuilder {
     private final List<IntFunction<List<Integer>>> signals = new ArrayList<>();
     private final List<Predicate<LineSwitch>> marks = new ArrayList<>();
     private final List<SurePath> surePaths = new ArrayList<>();
- private Switches wanted = Switches.KEEPING;
+    private Switches wanted = Switches.KEEPING;
     private Predicate<LineSwitch> mayLoop = _ -> true;
     private boolean generous;
     private boolean apart;
@@ -140,9 +140,11 @@ public final class CoverBuilder {
         return marks.size() - 1;
     }
 
-    public void add(SurePath lemma) { surePaths.add(lemma); }
+    public void add(SurePath lemma) {
+        surePaths.add(lemma);
+    }
 
- public void have(Switches some) {
+    public void have(Switches some) {
         wanted = some;
     }
 
@@ -190,8 +192,8 @@ public final class CoverBuilder {
                 .filter(mode -> line.isEntry(mode)
                         && (wanted != Switches.ALL || mode == line.model().initial()))
                 .forEach(mode -> entries.set(requireNonNull(modeOf.get(mode))));
-        CoverNet net =
-                new CoverNet(line.model().rules(), places.tokenLimits(generous), distinct, entries, switchesOf(modeOf), surePaths);
+        CoverNet net = new CoverNet(
+                line.model().rules(), places.tokenLimits(generous), distinct, entries, switchesOf(modeOf), surePaths);
         return new Cover(net, modeOf, ports);
     }
 

@@ -22,7 +22,7 @@ import org.reachline.proof.cover.Logic;
 public final class StationLine {
     private static final int MANY_TOKENS = 3;
 
- private final Model model;
+    private final Model model;
     private final List<Station> stations;
     private final int[] stationOfPlace;
     private final List<ModeOfLine> modes = new ArrayList<>();
@@ -141,13 +141,17 @@ public final class StationLine {
 
     /** Returns each {@code anytime} transition of a station by itself. */
     public List<Fires> anytimeTransitionsOf(int station) {
-        int count = modes.stream().mapToInt(mode -> mode.transitionsOf().get(station).size()).max().orElse(0);
+        int count = modes.stream()
+                .mapToInt(mode -> mode.transitionsOf().get(station).size())
+                .max()
+                .orElse(0);
         return IntStream.range(0, count)
                 .mapToObj(position -> new Fires(modes.stream()
                         .map(mode -> mode.transitionsOf().get(station).stream()
                                 .skip(position)
                                 .limit(1)
-                                .filter(index -> mode.net().transitions().get(index).anytime())
+                                .filter(index ->
+                                        mode.net().transitions().get(index).anytime())
                                 .toList())
                         .toList()))
                 .filter(steps -> !steps.isEmpty())
@@ -156,7 +160,9 @@ public final class StationLine {
 
     /** Whether a basic station holds so many tokens that an interface may be much smaller than it is. */
     public boolean isCounting(Station station) {
-        return !station.composite() && station.places().stream().anyMatch(place -> changing.get(place) && bounds.limitOf(place, false) >= MANY_TOKENS);
+        return !station.composite()
+                && station.places().stream()
+                        .anyMatch(place -> changing.get(place) && bounds.limitOf(place, false) >= MANY_TOKENS);
     }
 
     public Fires noTransitions() {

@@ -85,6 +85,19 @@ class SymmetryTest {
         assertThat(new ProofComparison().outcomeOf("claim", text)).isEqualTo(ProofComparison.Outcome.PROVED);
     }
 
+    @Test
+    void aClaimOnEachOfManyEqualCellsHasOneRenaming() {
+        assertThat(LadderRuns.proofOf(LadderRuns.climb("""
+                module Cell { input event put  output condition free = idle  place idle = 1, busy
+                  transition start : idle -> busy on put  transition finish : busy[30, 50] -> idle }
+                module Robot { input condition free[1..10]  output event put[k in 1..10] = give[k]  place home = 1, away
+                  transition give[k in 1..10] : home -> away when free[k]  transition back : away[2, 3] -> home }
+                configuration Line { instance robot : Robot  instance cell[1..10] : Cell
+                  for k in 1..10 { connect cell[k].free -> robot.free[k]  connect robot.put[k] -> cell[k].put } }
+                property claim : AG (all k in 1..10 : EF cell[k].busy)
+                """), "claim")).isPresent();
+    }
+
     private void forEachLine(Function<Watched, List<CoverQuery<?>>> queries) {
         for (int seed = 0; seed < SEEDS; seed++) {
             String text = RandomParallelLines.text(seed);

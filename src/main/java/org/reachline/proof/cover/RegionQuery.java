@@ -23,6 +23,8 @@ public record RegionQuery(
         int facts, int signal, int state, @Nullable FairSignals fairness, List<Integer> operators, int switches)
         implements CoverQuery<RegionQuery.Regions> {
     /**
+     * Has a split for each mode.
+     *
      * @param used for some path, the indexes of the cover's sure paths and then of the operators that it needs
      */
     public record Regions(List<Split> modes, BitSet used) {}

@@ -54,7 +54,7 @@ A faulty revision gets 60 s for its other verdicts. Its count is speculative, so
 
 ## A count that meets a limit
 
-The result is then always `decided`, even if nothing was decided. Making that depend on what the deciders had reached would have made the status depend on timing. The groups of modes that were counted keep their counts and verdicts (`FailedCount`).
+The result is then always `decided`, even if nothing was decided. Making that depend on what the deciders had reached would have made the status depend on timing. The groups of modes that were counted keep their counts and verdicts (`PartialCount`).
 An unbounded model, a defect and a full heap on the driver's node still give `failed`: the first two are no limits, and the last is retried elsewhere.
 
 Tests in four classes expected `failed` at a limit. `ClusterJobTest`, `NodeTest` and `MorningTest.aTimeLimitEndsACheck` now expect the same error in a decided result. `ExtremeJobsTest` holds a decided result against the complete one.

@@ -67,7 +67,7 @@ final class DecidedResult {
     private final boolean fromStore;
     private final DecidedWarnings warnings;
 
-    /** Takes what a {@link FailedCount} has found and counted, once that is posted to the board. */
+    /** Takes what a {@link PartialCount} has found and counted, once that is posted to the board. */
     DecidedResult(
             JobLabel label,
             Board board,
@@ -274,7 +274,7 @@ final class DecidedResult {
                 case Ruling.Seen _ -> proofs.put(title, "a real run");
                 case null -> {
                     if (isFoundByCount(question)) {
-                        refutations.put(title, FailedCount.HOW);
+                        refutations.put(title, PartialCount.HOW);
                     }
                 }
             }

@@ -40,8 +40,8 @@ import org.reachline.states.symbolic.ExactLoop;
  * executor, and it holds no thread while it waits.
  *
  * <p>Where counts are asked for, the count starts at once. The deciders follow only if it lasts, and on cores that nothing else wants,
- * until the count has proved long or has met a limit. Where only verdicts are asked for, the deciders start at once, and the count
- * follows if they leave something open. A model that may be quick to count has both from the start.
+ * until the count has proved long or has met a limit. Under a short time limit they go first instead. Where only verdicts are asked for,
+ * the deciders start at once, and a count follows for what they leave open. A model that may be quick to count has both from the start.
  */
 final class DecidingDriver implements Job {
     /** Most counts are over by then. */
@@ -49,6 +49,9 @@ final class DecidingDriver implements Job {
 
     /** A count has this part of a time limit before the deciders compete with it. */
     private static final int TIME_LIMIT_PER_HEAD_START = 4;
+
+    /** Within such a time limit, the deciders of a large line could not make up for a count's head start. */
+    private static final long SHORT_LIMIT_MILLIS = 30_000;
 
     /**
      * How long the deciders work before a count joins them on spare cores, and how long a faulty model's other verdicts are waited for,
@@ -92,6 +95,7 @@ final class DecidingDriver implements Job {
     private boolean fromStore;
     private boolean soughtStoredProofs;
     private boolean outOfTime;
+    private boolean hasFocused;
     private boolean runningOutOfPatience;
     private @Nullable VerdictsSoFar shown;
 
@@ -129,6 +133,12 @@ final class DecidingDriver implements Job {
                     startCount(false);
                 }
             });
+        } else if (limitMillis <= SHORT_LIMIT_MILLIS && !QuickCounts.areLikely(parsed.model())) {
+            step(() -> {
+                needDeciders();
+                startCount(true);
+            });
+            after(limitMillis / 2, () -> startCount(false));
         } else {
             startCount(false);
             // Whoever waits for the first finding gets it sooner from a walk than from a count that has lasted so long.
@@ -194,13 +204,15 @@ final class DecidingDriver implements Job {
             return;
         }
         JobLabel timed = label.havingSpent(label.spent().plus(age.elapsed()));
-        JobDriver started = speculative
-                ? JobDriver.startSpeculatively(timed, parsed, options, runner, executor)
-                : JobDriver.start(timed, parsed, options, runner, executor);
+        CountFocus focus = options.verdictsOnly() && heardOfDeciders && !hasFocused
+                ? CountFocus.onWhatIsOpen(board.get()).orElse(null)
+                : null;
+        hasFocused |= focus != null;
+        JobDriver started = JobDriver.start(timed, parsed, options, runner, executor, focus, speculative);
         count = started;
         withdrawIfEnded();
         var _ = started.result().thenAccept(ended -> {
-            if (!mayDecide() || (deciding == null && started.atLimit().isEmpty() && !mayRefuteStoredProofs(ended))) {
+            if (!mayDecide() || (deciding == null && started.partial().isEmpty() && !mayRefuteStoredProofs(ended))) {
                 finish(ended);
             } else {
                 step(() -> takeCount(ended));
@@ -217,11 +229,19 @@ final class DecidingDriver implements Job {
 
     private void takeCount(Result ended) {
         counted = ended;
-        atLimit().ifPresent(failed -> Interruption.run(Interruption.after(GRACE), () -> failed.postTo(board.get())));
+        partial().ifPresent(part -> {
+            Interruption.run(part.metNoLimit() ? result::isDone : Interruption.after(GRACE), () -> part.postTo(board.get()));
+            if (part.metNoLimit() && !outOfTime && decided().leavesQuestionsOpen()) {
+                // The board takes no failure without a trace, for one. A whole check words that itself, and finds the states stored.
+                counted = null;
+                count = null;
+                startCount(!decidersEnded || runningOutOfPatience);
+            }
+        });
     }
 
-    private Optional<FailedCount> atLimit() {
-        return counted == null ? Optional.empty() : requireNonNull(count).atLimit();
+    private Optional<PartialCount> partial() {
+        return counted == null ? Optional.empty() : requireNonNull(count).partial();
     }
 
     private void needDeciders() {
@@ -290,18 +310,20 @@ final class DecidingDriver implements Job {
     private void proceed() {
         if (counted instanceof Result.Complete complete) {
             proceedFrom(complete);
-        } else if (counted != null && atLimit().isEmpty()) {
+        } else if (counted != null && partial().isEmpty()) {
             finish(counted);
         } else if (options.failFast() && hasFinding()) {
             finishJudged(decided().stoppedAtFirstFinding());
         } else if (counted != null || options.verdictsOnly()) {
             proceedWithoutCounts();
+        } else if (decidersEnded) {
+            startCount(false);
         }
     }
 
     private boolean hasFinding() {
         return ((heardOfDeciders || counted != null) && board.get().hasFinding())
-                || atLimit().filter(FailedCount::hasFinding).isPresent();
+                || partial().filter(PartialCount::hasFinding).isPresent();
     }
 
     private void proceedFrom(Result.Complete complete) {
@@ -354,7 +376,9 @@ final class DecidingDriver implements Job {
             runningOutOfPatience = true;
             after(patience.toMillis(), this::finishDecided);
         }
-        if (decidersEnded && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen()))) {
+        boolean focusAnswered = partial().filter(PartialCount::metNoLimit).isPresent();
+        if (focusAnswered
+                || (decidersEnded && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen())))) {
             finishDecided();
         } else if (decidersEnded) {
             // A night's faulty revisions must not take the cores of those that have no verdict yet.
@@ -372,7 +396,10 @@ final class DecidingDriver implements Job {
             // The job may be tried again with more room.
             finish(full);
         } else {
-            String limit = counted instanceof Result.Unanswered failed ? failed.error() : null;
+            String limit = counted instanceof Result.Unanswered failed
+                            && partial().filter(PartialCount::metNoLimit).isEmpty()
+                    ? failed.error()
+                    : null;
             BooleanSupplier late = outOfTime ? Interruption.after(GRACE) : () -> false;
             finishJudged(Interruption.call(
                     late,
@@ -402,8 +429,8 @@ final class DecidingDriver implements Job {
         return new DecidedResult(
                 label,
                 board.get(),
-                atLimit().map(FailedCount::found).orElse(Map.of()),
-                atLimit().map(FailedCount::shares).orElse(Map.of()),
+                partial().map(PartialCount::found).orElse(Map.of()),
+                partial().map(PartialCount::shares).orElse(Map.of()),
                 fromStore);
     }
 

@@ -71,6 +71,9 @@ final class JobDriver implements Job {
     private final AtomicInteger queuedSteps = new AtomicInteger();
     private final BuiltInProperties properties;
 
+    /** Is null if it is to check the whole model. */
+    private final @Nullable CountFocus focus;
+
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
     /** Only steps change these two. */
@@ -78,9 +81,10 @@ final class JobDriver implements Job {
 
     private TaskPlan agenda;
 
-    /** Both are null until all states are counted. */
+    /** These are null until all states are counted. Only one of the two conclusions is made. */
     private @Nullable Conclusion conclusion;
 
+    private @Nullable FocusedConclusion focusedConclusion;
     private volatile @Nullable FollowUps followUps;
 
     /** The second driver, of {@link VerdictsFirst}. Its steps take turns with these. */
@@ -98,8 +102,8 @@ final class JobDriver implements Job {
     /** The errors of the tasks that have failed for another cause than a limit. */
     private final Set<String> errorsBeyondLimits = new HashSet<>();
 
-    /** Is null unless the job has failed at a limit. */
-    private volatile @Nullable FailedCount atLimit;
+    /** Is null unless the job has failed at a limit, or has answered its focus. */
+    private volatile @Nullable PartialCount partial;
 
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
@@ -129,7 +133,9 @@ final class JobDriver implements Job {
             CheckOptions options,
             TaskRunner runner,
             Executor executor,
-            TraceBudget traces) {
+            TraceBudget traces,
+            @Nullable CountFocus focus) {
+        this.focus = focus;
         this.label = label;
         this.parsed = parsed;
         this.runner = runner;
@@ -137,7 +143,12 @@ final class JobDriver implements Job {
         properties = new BuiltInProperties(parsed);
         failFast = options.failFast();
         this.options = options;
-        agenda = new TaskPlan(properties, Lists.transform(parsed.properties(), Property::claim), traces);
+        if (focus == null) {
+            agenda = new TaskPlan(properties, Lists.transform(parsed.properties(), Property::claim), traces);
+        } else {
+            agenda = new TaskPlan(properties, focus.claims(), traces);
+            agenda.narrowTo(focus.configurations());
+        }
     }
 
     static JobDriver start(
@@ -152,14 +163,18 @@ final class JobDriver implements Job {
             TaskRunner runner,
             Executor executor,
             TraceBudget traces) {
-        return new JobDriver(label, parsed, options, runner, executor, traces).begin();
+        return new JobDriver(label, parsed, options, runner, executor, traces, null).begin();
     }
 
-    /** Starts a count that its job can do without. */
-    static JobDriver startSpeculatively(
-            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor) {
-        JobDriver driver = new JobDriver(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES));
-        driver.speculative = true;
+    /**
+     * Starts a count beside the deciders. With a focus it always ends as failed, and leaves its verdicts in {@link #partial}.
+     *
+     * @param speculative whether its job can do without it
+     */
+    static JobDriver start(
+            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor, @Nullable CountFocus focus, boolean speculative) {
+        JobDriver driver = new JobDriver(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES), focus);
+        driver.speculative = speculative;
         return driver.begin();
     }
 
@@ -175,7 +190,9 @@ final class JobDriver implements Job {
         step(() -> {});
         if (options.timeLimitMillis() > 0) {
             JobTimer.start(runner, label.millisLeftOf(options.timeLimitMillis()), result, this::reachTimeLimit);
-            lookPastTracesLater(new VerdictsFirst(runner));
+            if (focus == null) {
+                lookPastTracesLater(new VerdictsFirst(runner));
+            }
         }
         return this;
     }
@@ -195,9 +212,9 @@ final class JobDriver implements Job {
         return ranOutOfHeap;
     }
 
-    /** Returns what it has established, if it has failed only for want of time, memory or disk, or at a limit on its work. */
-    Optional<FailedCount> atLimit() {
-        return Optional.ofNullable(atLimit)
+    /** Returns what it has established, if it has failed only for want of time, memory or disk, or at a limit on its work, or has had a focus. */
+    Optional<PartialCount> partial() {
+        return Optional.ofNullable(partial)
                 .filter(_ -> result.getNow(null) instanceof Result.Unanswered ended && ended.status() == Status.FAILED);
     }
 
@@ -233,7 +250,7 @@ final class JobDriver implements Job {
 
     private void startEarly(VerdictsFirst hasty) {
         JobDriver second = new JobDriver(
-                label, parsed, options, hasty, steps, agenda.traces().another());
+                label, parsed, options, hasty, steps, agenda.traces().another(), null);
         second.agenda = agenda.copy(second.properties);
         second.work = work;
         underWay.all()
@@ -311,18 +328,24 @@ final class JobDriver implements Job {
                 finish(stopped(findings));
             }
         } else if (error.isPresent()) {
-            if (hasSoughtRoutesTo(agenda.findings().stream()
-                    .filter(found -> !properties.mayBeNoFinding(found.goal()))
-                    .toList())) {
+            if (hasSoughtRoutesToFindings()) {
                 giveUp(error.orElseThrow(), timeForPaths(0));
             }
         } else if (cover.isPresent()) {
-            conclude(cover.orElseThrow());
-            proceed();
+            if (focus == null || hasSoughtRoutesToFindings()) {
+                conclude(cover.orElseThrow());
+                proceed();
+            }
         } else {
             underWay.pursue(
                     items, speculative, entries -> launch(agenda.cutter().cut(entries)));
         }
+    }
+
+    private boolean hasSoughtRoutesToFindings() {
+        return hasSoughtRoutesTo(agenda.findings().stream()
+                .filter(found -> !properties.mayBeNoFinding(found.goal()))
+                .toList());
     }
 
     /** Asks again for the paths to exits that were crowded out on the way to some findings. Returns whether that is over. */
@@ -419,14 +442,14 @@ final class JobDriver implements Job {
         if (tookInterim
                 && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover))
                         .orElse(false)) {
-            requireNonNull(conclusion).addPaths(findings);
+            Optional.ofNullable(conclusion).ifPresent(whole -> whole.addPaths(findings));
             requireNonNull(followUps).abandon(error);
             return inTimeLeft(this::complete);
         }
         Map<Goal, Counterexample> found = inTimeLeft(() -> agenda.counterexamples(findings));
-        atLimit = errorsBeyondLimits.stream().anyMatch(error::startsWith)
+        partial = errorsBeyondLimits.stream().anyMatch(error::startsWith)
                 ? null
-                : new FailedCount(agenda, properties, found);
+                : PartialCount.atLimit(agenda, properties, found);
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, List.copyOf(found.values()));
     }
 
@@ -463,6 +486,11 @@ final class JobDriver implements Job {
 
     private void conclude(List<PartAnswer> answers) {
         underWay.dropAll();
+        if (focus != null) {
+            focusedConclusion = new FocusedConclusion(parsed, properties, focus, agenda, answers);
+            followUps = ask(focusedConclusion::nextQuestions);
+            return;
+        }
         conclusion = new Conclusion(parsed, properties, agenda, answers);
         followUps = ask(conclusion::nextQuestions);
         if (options.keepGraph()) {
@@ -476,7 +504,12 @@ final class JobDriver implements Job {
         }
     }
 
-    private Result.Complete complete() {
+    private Result complete() {
+        if (focusedConclusion != null) {
+            partial = focusedConclusion.result();
+            return label.unanswered(
+                    Status.FAILED, focusedConclusion.limit().orElse("only a part of the model was counted"));
+        }
         return requireNonNull(conclusion)
                 .result(label, work.plus(requireNonNull(followUps).work()));
     }

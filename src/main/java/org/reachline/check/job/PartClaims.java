@@ -138,11 +138,10 @@ final class PartClaims {
         return answers;
     }
 
-    /** Returns what a part has answered for the local claims, by their indexes. */
-    Map<Integer, Verdict> localVerdicts(PartAnswer answer) {
+    /** Returns what a part has answered for the claims that it judges alone, by their indexes. */
+    Map<Integer, Verdict> ownVerdicts(PartAnswer answer) {
         List<Integer> asked = asTheyAre(answer.part().configurations());
         return IntStream.range(0, asked.size())
-                .filter(position -> claims.get(asked.get(position)).scope().isLocal())
                 .boxed()
                 .collect(Collectors.toMap(asked::get, position -> verdict(answer, position)));
     }

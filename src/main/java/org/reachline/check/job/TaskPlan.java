@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -66,6 +68,9 @@ final class TaskPlan {
     /** The groups that may still call for a task. */
     private final Set<Integer> unfinished;
 
+    /** The groups that are to be answered, or null for all. Others are answered only to learn where these are entered. */
+    private @Nullable Set<Integer> wanted;
+
     /** A task to run; {@code needed} unless it is speculative. */
     record Item(Set<Integer> entries, boolean needed) {}
 
@@ -98,6 +103,26 @@ final class TaskPlan {
         copy.failures.putAll(failures);
         answers.values().forEach(copy::add);
         return copy;
+    }
+
+    /** Has it call only for the tasks that the states of some configurations need. */
+    void narrowTo(Set<Integer> configurations) {
+        wanted = configurations.stream().map(groups::of).collect(Collectors.toSet());
+    }
+
+    /** Returns a test of the groups that still matter. */
+    private IntPredicate relevantGroups() {
+        Set<Integer> only = wanted;
+        return only != null && only.stream().allMatch(this::knowsEntriesOf) ? only::contains : _ -> true;
+    }
+
+    private boolean knowsEntriesOf(int group) {
+        return Objects.equals(
+                possible.byGroup().get(group), confirmations.byGroup().get(group));
+    }
+
+    private int groupOf(Set<Integer> entries) {
+        return groups.of(entries.iterator().next());
     }
 
     boolean isPlannedEnd(Goal goal) {
@@ -210,7 +235,9 @@ final class TaskPlan {
      * answers of the tasks that lead there, so that their findings are reported with it.
      */
     Optional<String> error(boolean stuck) {
+        IntPredicate relevant = relevantGroups();
         return failures.entrySet().stream()
+                .filter(failure -> relevant.test(groupOf(failure.getKey())))
                 .filter(failure -> stuck
                         ? confirmations.entries().containsAll(failure.getKey())
                         : confirmations.areSettled(failure.getKey()))
@@ -239,9 +266,12 @@ final class TaskPlan {
         return new FindingSearch(model, interpreter, traces).search(entries);
     }
 
-    /** Returns the answers that together cover exactly the model's state graph, once there are such. */
+    /** Returns the answers that together cover exactly the model's state graph, or the groups that it is narrowed to, once there are such. */
     Optional<List<PartAnswer>> cover() {
-        Collection<Set<Integer>> entered = confirmations.byGroup().values();
+        IntPredicate relevant = relevantGroups();
+        List<Set<Integer>> entered = confirmations.byGroup().values().stream()
+                .filter(entries -> relevant.test(groupOf(entries)))
+                .toList();
         return entered.stream().allMatch(this::isAnswered)
                 ? Optional.of(entered.stream().map(answers::get).toList())
                 : Optional.empty();
@@ -250,8 +280,7 @@ final class TaskPlan {
     /** Returns the complete answers of the groups that are known to be entered just where those answers start. */
     List<PartAnswer> answersOfWholeGroups() {
         return confirmations.byGroup().entrySet().stream()
-                .filter(group ->
-                        group.getValue().equals(possible.byGroup().get(group.getKey())) && isAnswered(group.getValue()))
+                .filter(group -> knowsEntriesOf(group.getKey()) && isAnswered(group.getValue()))
                 .map(group -> requireNonNull(answers.get(group.getValue())))
                 .toList();
     }
@@ -309,6 +338,7 @@ final class TaskPlan {
     private List<Item> items() {
         List<Item> needed = new ArrayList<>();
         List<Item> speculative = new ArrayList<>();
+        IntPredicate relevant = relevantGroups();
         for (Iterator<Integer> next = unfinished.iterator(); next.hasNext() && needed.size() < MAX_TASKS_UNDER_WAY; ) {
             int group = next.next();
             Set<Integer> hoped = possible.byGroup().getOrDefault(group, Set.of());
@@ -316,7 +346,7 @@ final class TaskPlan {
             Set<Integer> entries = narrowed.contains(certain) && !isAnswered(certain) ? Set.copyOf(certain) : hoped;
             if (hoped.isEmpty() || (hoped.equals(certain) && answers.containsKey(hoped))) {
                 next.remove();
-            } else if (!answers.containsKey(entries)) {
+            } else if (!answers.containsKey(entries) && relevant.test(group)) {
                 boolean isNeeded = entries.equals(certain);
                 (isNeeded ? needed : speculative).add(new Item(entries, isNeeded));
             }

@@ -14,6 +14,8 @@ import org.reachline.check.Counterexample;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
+import org.reachline.model.Claim;
+import org.reachline.property.ReachableSets;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Verdict;
@@ -21,12 +23,27 @@ import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
 
 /**
- * What a count had established when it met its limit. Its driver has ended, and one thread uses it.
+ * What a count has established that has met a limit, or has had a {@link CountFocus}. Its driver has ended, and one thread uses it.
  *
- * @param found the findings that it had replayed
+ * @param found the findings that it has replayed
+ * @param answers each covers all states of its configurations
+ * @param exchanged the verdicts on claims about the whole graph that several tasks have judged together, by their indexes
+ * @param neverEntered configurations that are in no answer, since no run leads there
+ * @param metNoLimit whether a count of the whole model might decide more
  */
-record FailedCount(TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counterexample> found) {
+record PartialCount(
+        TaskPlan agenda,
+        BuiltInProperties builtIn,
+        Map<Goal, Counterexample> found,
+        List<PartAnswer> answers,
+        Map<Integer, Verdict> exchanged,
+        Set<Integer> neverEntered,
+        boolean metNoLimit) {
     static final String HOW = "a count of the states";
+
+    static PartialCount atLimit(TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counterexample> found) {
+        return new PartialCount(agenda, builtIn, found, agenda.answersOfWholeGroups(), Map.of(), Set.of(), false);
+    }
 
     boolean hasFinding() {
         return !found.keySet().stream().allMatch(builtIn::isPlannedEnd);
@@ -35,7 +52,7 @@ record FailedCount(TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counter
     /** Returns the counts of the configurations whose states are all known. */
     Map<Integer, Share> shares() {
         Map<Integer, Share> shares = new HashMap<>();
-        agenda.answersOfWholeGroups().forEach(answer -> shares.putAll(answer.shares()));
+        answers.forEach(answer -> shares.putAll(answer.shares()));
         return shares;
     }
 
@@ -48,12 +65,18 @@ record FailedCount(TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counter
                 board.contradict(question);
             }
         }
-        for (PartAnswer answer : agenda.answersOfWholeGroups()) {
+        neverEntered.forEach(index -> board.pass(new Question.NeverEntered(index), new Ruling.Passed(HOW)));
+        for (PartAnswer answer : answers) {
             answer.shares().forEach((configuration, share) -> post(board, configuration, share));
             passUnmetGoals(board, answer);
-            Interruption.untilInterrupted(() -> agenda.routed(agenda.claims().localVerdicts(answer))
-                    .forEach((property, verdict) -> post(board, property, verdict)));
+            post(board, agenda.claims().ownVerdicts(answer));
         }
+        post(board, exchanged);
+    }
+
+    private void post(Board board, Map<Integer, Verdict> verdicts) {
+        Interruption.untilInterrupted(
+                () -> agenda.routed(verdicts).forEach((property, verdict) -> post(board, property, verdict)));
     }
 
     private static void post(Board board, int configuration, Share share) {
@@ -97,8 +120,11 @@ record FailedCount(TaskPlan agenda, BuiltInProperties builtIn, Map<Goal, Counter
             board.pass(question, new Ruling.Passed(HOW));
             board.pass(new Question.NeverTriggered(property), new Ruling.Passed(HOW));
         } else if (verdict.holds()) {
-            Long longest = asLong(verdict.exactValue());
-            Long shortest = asLong(verdict.least());
+            Verdict measured = board.questions().claim(property) instanceof Claim.LeadsTo
+                    ? verdict.withTimesBelow(ReachableSets.LONGEST_STAY)
+                    : verdict;
+            Long longest = asLong(measured.exactValue());
+            Long shortest = asLong(measured.least());
             board.pass(question, new Ruling.Passed(HOW, longest, shortest));
             Stream.of(longest, shortest).filter(Objects::nonNull).forEach(time -> board.sawValue(property, time));
         } else if (trace != null && trace.path() == Witness.Path.WHOLE) {

@@ -45,8 +45,8 @@ record CountFocus(List<Claim> claims, Set<Integer> configurations) {
                             .forEach(configurations::add);
                 }
                 case Question.NeverEntered(int configuration) -> configurations.add(configuration);
-                case Question.Local local when builtIn.goalOf(local).isPresent() ->
-                    configurations.add(local.configuration());
+                case Question.Local local
+                when builtIn.goalOf(local).isPresent() -> configurations.add(local.configuration());
                 default -> {
                     return Optional.empty();
                 }

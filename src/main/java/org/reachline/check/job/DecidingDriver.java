@@ -230,9 +230,11 @@ final class DecidingDriver implements Job {
     private void takeCount(Result ended) {
         counted = ended;
         partial().ifPresent(part -> {
-            Interruption.run(part.metNoLimit() ? result::isDone : Interruption.after(GRACE), () -> part.postTo(board.get()));
+            Interruption.run(
+                    part.metNoLimit() ? result::isDone : Interruption.after(GRACE), () -> part.postTo(board.get()));
             if (part.metNoLimit() && !outOfTime && decided().leavesQuestionsOpen()) {
-                // The board takes no failure without a trace, for one. A whole check words that itself, and finds the states stored.
+                // The board takes no failure without a trace, for one. A whole check words that itself, and finds the
+                // states stored.
                 counted = null;
                 count = null;
                 startCount(!decidersEnded || runningOutOfPatience);
@@ -378,7 +380,8 @@ final class DecidingDriver implements Job {
         }
         boolean focusAnswered = partial().filter(PartialCount::metNoLimit).isPresent();
         if (focusAnswered
-                || (decidersEnded && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen())))) {
+                || (decidersEnded
+                        && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen())))) {
             finishDecided();
         } else if (decidersEnded) {
             // A night's faulty revisions must not take the cores of those that have no verdict yet.

@@ -172,8 +172,15 @@ final class JobDriver implements Job {
      * @param speculative whether its job can do without it
      */
     static JobDriver start(
-            JobLabel label, ParsedModel parsed, CheckOptions options, TaskRunner runner, Executor executor, @Nullable CountFocus focus, boolean speculative) {
-        JobDriver driver = new JobDriver(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES), focus);
+            JobLabel label,
+            ParsedModel parsed,
+            CheckOptions options,
+            TaskRunner runner,
+            Executor executor,
+            @Nullable CountFocus focus,
+            boolean speculative) {
+        JobDriver driver =
+                new JobDriver(label, parsed, options, runner, executor, new TraceBudget(Witness.MAX_MOVES), focus);
         driver.speculative = speculative;
         return driver.begin();
     }

@@ -15,12 +15,12 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
-import org.reachline.property.ReachableSets;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.property.ReachableSets;
 
 /**
  * What a count has established that has met a limit, or has had a {@link CountFocus}. Its driver has ended, and one thread uses it.

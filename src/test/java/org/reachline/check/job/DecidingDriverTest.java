@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,7 +120,14 @@ class DecidingDriverTest {
 
     @Test
     void whatTheDecidersLeaveOpenIsCounted() {
-        assertThat(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES).status()).isEqualTo(Status.COMPLETE);
+        assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES))).isEqualTo(PartialCount.HOW);
+        assertThat(check(SOUND.replace("30, 41", "30, 42"), VERDICTS_ONLY).status())
+                .isEqualTo(Status.COMPLETE);
+    }
+
+    private static @Nullable String proofOfBack(Result result) {
+        assertThat(ExitCode.of(result)).isEqualTo(ExitCode.CLEAN);
+        return ((Result.Decided) result).properties().getLast().provedBy();
     }
 
     @Test
@@ -181,13 +189,11 @@ class DecidingDriverTest {
 
     @Test
     void whatDecidersLeftOpenForLackOfMemoryIsTriedAgainByTheNextCheck() {
-        assertThat(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(Long.MAX_VALUE / 2))
-                        .status())
-                .isEqualTo(Status.COMPLETE);
+        assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(Long.MAX_VALUE / 2))))
+                .isEqualTo(PartialCount.HOW);
 
-        assertThat(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(1))
-                        .status())
-                .isEqualTo(Status.DECIDED);
+        assertThat(proofOfBack(check(SOUND, VERDICTS_ONLY, ALL_BUT_PROPERTIES, boundWithMemory(1))))
+                .isEqualTo("by hand");
     }
 
     @Test
@@ -368,6 +374,7 @@ class DecidingDriverTest {
     void aFaultyModelsOtherVerdictsAreAwaitedOnlyForAWhile() {
         DecidingDriver driver = startImpatiently(
                 LATE,
+                VERDICTS_ONLY,
                 (_, _) -> {
                     throw new AssertionError("nothing is to be counted");
                 },
@@ -383,11 +390,21 @@ class DecidingDriverTest {
 
     @Test
     void aCountBesideSlowDecidersIsNeededOnlyOnceTheyHaveEnded() {
+        assertCountIsNeededOnlyOnceTheDecidersHaveEnded(VERDICTS_ONLY);
+    }
+
+    @Test
+    void underAShortTimeLimitTheDecidersGoBeforeTheCount() {
+        assertCountIsNeededOnlyOnceTheDecidersHaveEnded(CheckOptions.DEFAULT.within(30_000));
+    }
+
+    private static void assertCountIsNeededOnlyOnceTheDecidersHaveEnded(CheckOptions options) {
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Void> confirmed = new CompletableFuture<>();
         CompletableFuture<Void> mayEnd = new CompletableFuture<>();
         DecidingDriver driver = startImpatiently(
                 SOUND,
+                options,
                 (_, _) -> {
                     started.complete(null);
                     return endlessRun(confirmed);
@@ -452,8 +469,9 @@ class DecidingDriverTest {
         };
     }
 
-    /** Starts a check of the verdicts alone, with a patience of 1 s. */
-    private static DecidingDriver startImpatiently(String text, TaskRunner counts, Decider... inOrder) {
+    /** Starts a check with a patience of 1 s. */
+    private static DecidingDriver startImpatiently(
+            String text, CheckOptions asked, TaskRunner counts, Decider... inOrder) {
         Deciders deciders = new Deciders(List.of(inOrder), Store.NONE, new MemoryPool(1));
         TaskRunner runner = new TaskRunner() {
             @Override
@@ -478,7 +496,7 @@ class DecidingDriverTest {
         DecidingDriver driver = new DecidingDriver(
                 JobLabel.of("model", "job", Duration.ZERO),
                 parse(text),
-                VERDICTS_ONLY,
+                asked,
                 runner,
                 Runnable::run,
                 _ -> {},

@@ -65,7 +65,7 @@ The aim was 3 s beyond start-up, or half the converter's time. These are single 
 
 The miss is not the reader's: the converter's own net now takes 7.5 s, against 2.0 s on 0.6.0. Composition spends that on counting 29 million edges before it gives up. `--method zones` takes 1.6 s.
 The cause was too long a head start for composition, which is [partly mended](zones.md).
-Three later runs, with twice as many busy threads as cores, took 1.7, 2.9 and 3.0 s beyond start-up. About 1.1 s of that is still the head start. `RequestQueueManager` took 3.6, 6.0 and 6.7 s in the same runs, against its aim of 6. Neither was timed on a quiet machine.
+Three later runs, with twice as many busy threads as cores, took 1.7, 2.9 and 3.0 s beyond start-up. About 1.1 s of that is still the head start. `RequestQueueManager` took 3.6, 6.0 and 6.7 s in the same runs, against its aim of 6. [A quiet machine](#a-test-of-the-parts) meets both aims.
 
 In `RequestQueueManager`, composition looked for a fired driver by scanning lists of a thousand. With hashing that fell from 126 to 27 samples of a profile, and the composition now ends in place of being given up.
 
@@ -136,3 +136,20 @@ The random test now has 60 further controllers with two cycles and a delay, agai
 The conversions to and from text, `E_MUX_n`, `MUL_n` and `AND_BOOL_n` were common and cheap, and raised those that are read from 1,043 to 1,158. Most of the rest are service blocks without a body, or need a range.
 
 **FORTE's 40 runs** were also followed through `simulate`, with each expiry at FORTE's time and the deliveries to ECCs in its order. Three at first seemed to have no path. Orders of timers with equal effects share one step, which the script had not allowed for.
+
+## A test of the parts
+
+A model that had not written the split tried it on random controllers of two parts, three of four with a plant, and edited one part after another with one store.
+In over 100 such controllers, with up to three revisions each, composition, a search of the whole net and zones gave the same counts and verdicts, and each trace replayed. `RandomPartsTest` keeps 8 of them.
+For 14 of them and 5 public files, the net was also written out as one plain module. Release 0.6.0 counts just as many states and edges in it.
+The reader from before the split gives the same verdicts and times, but other counts for two parts. Their outputs now mix, and their timers no longer expire in one step. It found no wrong pass, but these:
+
+| Case | It was | Now |
+|---|---|---|
+| `--against` of a block alone, with a timer | Each renumbered reaction could "newly repeat in no time", under its auxiliary name, so an ordinary edit checked less. | The reactions to one cause count as one. |
+| Advice on an unfair loop | `fair plc.~19 GO ...`, which nobody can write | A step that has a name, such as `plc.ECC.enters.Open` |
+| A formula names a state whose algorithm always fails | The model was invalid, which hid the fault. | The state has an empty place. |
+| A folder holds `CONFIG.SYS` | It was an invalid model, and the blocks beside it were left out. | A `.sys` or `.sub` file counts only if it is XML or blank. |
+
+On a quiet machine, three runs took these seconds beyond the 0.7 of a trivial check: `Uebung_093_AX` 1.6, 1.6 and 3.0, and `RequestQueueManager` 3.5, 3.6 and 3.8. The 11 other samples took at most 2.1.
+The slowest run of the first only just meets its aim. The host was short of processors during it.

@@ -62,6 +62,11 @@ public final class ReactionNames {
         return name.contains(".~") && GENERATED.matcher(name).matches();
     }
 
+    /** Whether a line of a model can name a transition. It cannot name a reaction, or the mark of an ECC transition. */
+    public static boolean canBeWritten(String name) {
+        return !isGenerated(name) && !ECC_TRANSITION.matcher(name).matches();
+    }
+
     /** Returns the story in a transition's full name, if it has one. */
     public static Optional<Told> told(String name) {
         return Optional.of(name)
@@ -109,6 +114,13 @@ public final class ReactionNames {
         return colon < 0
                 ? Optional.empty()
                 : Optional.of(new Told(name.substring(0, colon), name.substring(colon + 2)));
+    }
+
+    /** Writes a full name for people, but of a reaction only what sets it off, as in {@code ctl: REQ}. */
+    public static String spelledCause(String name) {
+        return told(name)
+                .map(told -> told.instance() + ": " + told.story().replaceFirst("(?s)( \\(|: ).*", ""))
+                .orElseGet(() -> spelled(name));
     }
 
     /** Returns the path of the event or timer that sets a reaction off, such as {@code ctl.REQ}. */

@@ -65,6 +65,19 @@ class BlockFilesTest {
     }
 
     @Test
+    void aFolderPassesOverOtherProgramsFilesOfTheSameEndingsButNotOverAnEmptiedSystem() throws IOException {
+        Path models = folder.resolve("models");
+        new BlockXml("Relay").in("I").on("I", "").write(models, "fbt");
+        Files.writeString(models.resolve("CONFIG.SYS"), "FILES=40");
+        Files.writeString(models.resolve("night.sub"), "universe = vanilla");
+
+        assertThat(commands.check(0, models)).contains("Relay.fbt: ok", "2 other files");
+
+        Files.write(models.resolve("Line.sys"), new byte[512]);
+        assertThat(commands.check(2, models)).contains("Line.sys:1:1");
+    }
+
+    @Test
     void aTypeThatCouldBeTwoDifferentFilesIsRefused() throws IOException {
         Path top = top().write(project, "fbt");
         setter("1").write(project.resolve("a"), "fbt");

@@ -69,6 +69,78 @@ class BlockNamesTest {
     }
 
     @Test
+    void theAdviceOnAnUnfairLoopNamesAStepThatCanBeWritten() throws IOException {
+        String plant = """
+                import "Door.fbt"
+                module Hand {
+                  output event act = t  output condition up = high
+                  place p = 1  place high = 1  place low
+                  transition t : p[2, 2] -> p
+                  transition fall : high[2, 2] -> low
+                  transition rise : low[0, 0] -> high
+                }
+                configuration C {
+                  instance plc : Door  instance hand : Hand
+                  connect hand.act -> plc.REQ  connect hand.up -> plc.OPEN
+                  property opens : hand.act leads to plc.ECC.Open
+                }
+                %s
+                """;
+        Path model = folder.resolve("main.tnces");
+
+        assertThat(commands.check(1, Files.writeString(model, plant.formatted(""))))
+                .contains("'fair plc.ECC.enters.Open' would exclude it")
+                .doesNotContain("~");
+        assertThat(commands.check(1, Files.writeString(model, plant.formatted("fair plc.ECC.enters.Open"))))
+                .doesNotContain("would exclude it");
+    }
+
+    @Test
+    void onlyAFurtherEventIsANewCycleInNoTimeAndNotAnotherReactionToAnOldOne() throws IOException {
+        Path old = lamp("old", "Off", "PRESS", "On");
+
+        assertThat(commands.check(0, lamp("edited", "On", "PRESS", "On"), "--against", old, "--new-only"))
+                .contains("added the reaction PRESS");
+        assertThat(commands.check(3, lamp("wider", "On", "TEST", "On"), "--against", old, "--new-only"))
+                .contains("Checks less: Room: TEST can newly repeat in no time in main If that")
+                .doesNotContain("~");
+    }
+
+    /** Writes a controller with a timer, whose lamp has one ECC transition beside its usual ones. */
+    private Path lamp(String revision, String source, String event, String target) throws IOException {
+        new BlockXml("Lamp")
+                .in("PRESS", "TEST", "DUE")
+                .out("LIT")
+                .state("Off", "")
+                .state("On", "", "LIT")
+                .go(source, event, target)
+                .go("Off", "PRESS", "On")
+                .go("On", "PRESS", "Off")
+                .go("On", "DUE", "Off")
+                .write(folder.resolve(revision), "fbt");
+        return new BlockXml("Room")
+                .in("TEST", "PRESS")
+                .block("lamp", "Lamp")
+                .block("wait", "E_DELAY", "DT=T#5ms")
+                .wire("Event", "PRESS lamp.PRESS", "TEST lamp.TEST", "lamp.LIT wait.START", "wait.EO lamp.DUE")
+                .write(folder.resolve(revision), "fbt");
+    }
+
+    @Test
+    void aStateWhoseAlgorithmAlwaysFailsCanBeNamedSoThatTheFaultIsReported() throws IOException {
+        Path ratio = new BlockXml("Ratio")
+                .in("REQ")
+                .vars("Internal", "N INT")
+                .state("Idle", "")
+                .state("Done", "N := 6 / N;")
+                .go("Idle", "REQ", "Done")
+                .write(folder, "fbt");
+
+        assertThat(commands.holds("AG not Ratio.ECC.Done and EF Ratio.fault.division_by_zero", ratio))
+                .isTrue();
+    }
+
+    @Test
     void anExportHasNothingAuxiliary() throws IOException {
         Path markings = folder.resolve("markings.tsv");
         Path graph = folder.resolve("graph.dot");

@@ -20,6 +20,7 @@ import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
 import org.reachline.model.Fairness;
 import org.reachline.model.Property;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.StateFormula;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
@@ -108,26 +109,32 @@ record NewLoops(CheckedModel old, CheckedModel revised, FurtherChecks further) {
         return Answers.of(configurations, name -> cycles.about(null, name));
     }
 
-    /** Returns the indexes of the spontaneous transitions that may lie on such a cycle, by their names. */
-    private static Map<String, Integer> candidates(CheckedModel side, String configuration) {
+    /** Returns the indexes of the spontaneous transitions that may lie on such a cycle, by their names. A controller's reactions
+     * to one cause count as one, since any edit of a block changes their names.
+     */
+    private static Map<String, List<Integer>> candidates(CheckedModel side, String configuration) {
         Configuration net = side.net(configuration);
-        Map<String, Integer> indexes = new LinkedHashMap<>();
+        Map<String, List<Integer>> indexes = new LinkedHashMap<>();
         new InstantTransitions(net, side.model().rules(), List.of())
                 .spontaneous()
-                .forEach(index -> indexes.put(net.transitions().get(index).name(), index));
+                .forEach(index -> indexes.computeIfAbsent(
+                                ReactionNames.spelledCause(
+                                        net.transitions().get(index).name()),
+                                _ -> new ArrayList<>())
+                        .add(index));
         return indexes;
     }
 
     /** Measures the shortest time of {@code t leads to t}. */
     private CompletableFuture<Answers<Repeat>> repeatsIn(CheckedModel side, Collection<Repeat> questions) {
-        Map<String, Map<String, Integer>> candidates = new HashMap<>();
+        Map<String, Map<String, List<Integer>>> candidates = new HashMap<>();
         Map<Repeat, Property> claims = new LinkedHashMap<>();
         for (Repeat question : questions) {
-            Integer transition = candidates
+            List<Integer> transitions = candidates
                     .computeIfAbsent(question.configuration, name -> candidates(side, name))
                     .get(question.transition);
-            if (transition != null) {
-                claims.put(question, cycleTime(side, question.configuration, transition));
+            if (transitions != null) {
+                claims.put(question, cycleTime(side, question.configuration, transitions));
             }
         }
         return further.judge(side.parsed, claims, NewLoops::mayTakeNoTime);
@@ -144,12 +151,12 @@ record NewLoops(CheckedModel old, CheckedModel revised, FurtherChecks further) {
         return takesTime ? Optional.of(false) : Optional.empty();
     }
 
-    private static Property cycleTime(CheckedModel side, String configuration, int transition) {
+    private static Property cycleTime(CheckedModel side, String configuration, List<Integer> transitions) {
         int site = side.indexOf(configuration);
         int count = side.nets().size();
         JobBudget.spend(count);
         StateFormula fires = new StateFormula.Fires(IntStream.range(0, count)
-                .mapToObj(index -> index == site ? List.of(transition) : List.<Integer>of())
+                .mapToObj(index -> index == site ? transitions : List.<Integer>of())
                 .toList());
         ClaimScope scope =
                 new ClaimScope(Collections.nCopies(count, ClaimScope.Presence.ABSENT), Fairness.NONE).judging(site);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.reachline.model.Move;
+import org.reachline.model.ReactionNames;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Transition;
@@ -61,7 +62,7 @@ final class IgnoredSteps {
             state = interpreter.followAtAnyMoment(source, move).orElseThrow();
         }
         Optional<String> rare = fired.values().stream()
-                .filter(Transition::anytime)
+                .filter(transition -> transition.anytime() && ReactionNames.canBeWritten(transition.name()))
                 .findFirst()
                 .map(transition -> "the loop fires %1$s again and again, and 'rare %1$s' would exclude it"
                         .formatted(transition.name()));
@@ -69,6 +70,7 @@ final class IgnoredSteps {
                 .flatMap(way -> transitions(way.source(), way.last().move()).stream()
                         .filter(transition ->
                                 !fired.containsKey(transition.name()) && !(rare.isPresent() && transition.anytime()))
+                        .filter(transition -> ReactionNames.canBeWritten(transition.name()))
                         .min(Comparator.comparing(transition -> !transition.spontaneous()))
                         .map(transition -> new WayOut(transition.name(), way.source(), way.last()))
                         .stream())

@@ -116,6 +116,13 @@ final class ModelFolder {
         }
     }
 
+    /** Other programs name their files so too, such as drivers and the scripts of batch jobs. */
+    private static boolean isNamesake(Path file) throws IOException {
+        return (isSystem(file) || file.toString().toLowerCase(Locale.ROOT).endsWith(".sub"))
+                && Files.isRegularFile(file)
+                && ModelReader.looksUnlikeXml(file);
+    }
+
     private void sort(Path entry) throws IOException {
         if (Files.isDirectory(entry)) {
             if (Files.isSymbolicLink(entry) && Files.isReadable(entry)) {
@@ -123,7 +130,7 @@ final class ModelFolder {
             } else {
                 search(entry);
             }
-        } else if (MODEL_NAME.matcher(entry.getFileName().toString()).matches()
+        } else if ((MODEL_NAME.matcher(entry.getFileName().toString()).matches() && !isNamesake(entry))
                 || (Files.isRegularFile(entry) && ModelReader.looksLikeNet(entry))) {
             models.add(entry);
         } else {

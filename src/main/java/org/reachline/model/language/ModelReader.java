@@ -137,8 +137,17 @@ public final class ModelReader {
 
     /** Whether a regular file starts like a PNML net, plain or gzipped. */
     public static boolean looksLikeNet(Path file) throws IOException {
+        return prologueOf(file).startsLikeNet();
+    }
+
+    /** Whether a regular file starts with something else than XML, and is not just blank. */
+    public static boolean looksUnlikeXml(Path file) throws IOException {
+        return prologueOf(file).startsUnlikeXml();
+    }
+
+    private static SourceFile prologueOf(Path file) throws IOException {
         try (InputStream content = Files.newInputStream(file)) {
-            return new SourceFile(file.toString(), content.readNBytes(SourceFile.PROLOGUE_BYTES)).startsLikeNet();
+            return new SourceFile(file.toString(), content.readNBytes(SourceFile.PROLOGUE_BYTES));
         }
     }
 

@@ -25,6 +25,9 @@ record SourceFile(String name, byte[] stored) {
 
     private static final Pattern EARLY_SPACE = Pattern.compile("\\A((?:\\xEF\\xBB\\xBF)?)(\\s++)(<\\?xml[^>]*+>)");
 
+    /** Any other character in the place of that '<'. */
+    private static final Pattern OTHER_START = Pattern.compile("[\\s\\x00\\xEF\\xBB\\xBF\\xFE\\xFF]*+[^<]");
+
     private static final int PROBE_BYTES = 4096;
 
     /** How far into a file a net's root element is looked for. */
@@ -33,6 +36,13 @@ record SourceFile(String name, byte[] stored) {
     /** Needs only the first {@link #PROLOGUE_BYTES} of what is stored, and takes damaged gzip data as far as it goes. */
     boolean startsLikeNet() {
         return rootElement().equals("pnml");
+    }
+
+    /** Whether what is stored starts unlike XML. A blank file does not, since it may be one that was lost. */
+    boolean startsUnlikeXml() {
+        return OTHER_START
+                .matcher(new String(stored, StandardCharsets.ISO_8859_1))
+                .lookingAt();
     }
 
     /** Whether it is a file of IEC 61499. */

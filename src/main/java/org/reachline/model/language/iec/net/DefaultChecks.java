@@ -70,14 +70,15 @@ final class DefaultChecks {
                         net.effect().put(placeOf(fault), 1).when(placeOf(fault), false),
                         transitions,
                         false));
+        Set<Name> failures = Set.copyOf(failing.values());
         for (Block block : blocks) {
             if (block.ecc != null) {
-                add(block, block.ecc, places, afterFault);
+                add(block, block.ecc, places, failures, afterFault);
             }
         }
     }
 
-    private void add(Block block, Ecc ecc, CellPlaces places, List<Name> afterFault) {
+    private void add(Block block, Ecc ecc, CellPlaces places, Set<Name> failures, List<Name> afterFault) {
         SetMultimap<Integer, Name> entering = LinkedHashMultimap.create();
         for (Ecc.EccTransition transition : ecc.transitions()) {
             String name = ReactionNames.eccTransition(
@@ -91,7 +92,9 @@ final class DefaultChecks {
             Name name = net.name(block.pathOf(ReactionNames.eccEntry(state.name())), state.location());
             var _ = net.marker(name, entering.get(index), index > 0);
             // A state that is only passed through has no place, or a formula would never see the block in it.
-            if (!entering.containsKey(index) && !places.has(ecc.current(), new StValue.Known(index))) {
+            // One that only a failing reaction enters has an empty one, so that the model is valid and the fault is
+            // reported.
+            if (failures.containsAll(entering.get(index)) && !places.has(ecc.current(), new StValue.Known(index))) {
                 var _ = net.place(net.name(ecc.current().name + "." + state.name(), state.location()), 0);
             }
         }

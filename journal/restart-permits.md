@@ -85,4 +85,4 @@ Real processes on a machine with more than a process for each core, one run each
 
 etcd takes under 1 s in the first four. Here 10 s, or 30 s for three members, are the wait for the absent member, and most of the rest is the start of the processes.
 
-`HealingTortureTest` passed three rounds with each of two seeds, with 16 additions and 12 removals of members. Its first version had its faults so close together that the leader added one member in all, and was changed for that.
+`HealingTortureTest` passed three rounds with each of two seeds, with at least 16 additions and 12 removals of members. Its first version had its faults so close together that the leader added one member in all, and was changed for that.

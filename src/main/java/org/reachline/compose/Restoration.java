@@ -1,12 +1,13 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.layout.KnownOrders;
@@ -20,27 +21,39 @@ import org.reachline.states.markings.MarkingDiagram;
  * again.
  */
 final class Restoration {
+    /** Another revision's order can cost a third more, so it is taken only for at least this part of a line's count. */
+    private static final int LEAST_SHARE_DIVISOR = 3;
+
     private final List<CountedCluster.Known> known;
     private final @Nullable SavedCount saved;
     private final List<StoredCluster> fitting = new ArrayList<>();
-    private final Consumer<CountedCluster.Known> whenUnchanged;
+    private final CountSharing counts;
     private boolean reordered;
 
-    /** See {@link CountSharing#unchanged}. */
-    Restoration(List<CountedCluster.Known> known, Consumer<CountedCluster.Known> whenUnchanged) {
-        this.whenUnchanged = whenUnchanged;
+    Restoration(List<CountedCluster.Known> known, CountSharing counts) {
+        this.counts = counts;
         this.known = known;
         saved = null;
     }
 
     Restoration(SavedCount saved) {
         known = List.of();
-        whenUnchanged = _ -> {};
+        counts = CountSharing.ALONE;
         this.saved = saved;
     }
 
+    /** Returns what some clusters have cost. One that is known several times counts once. */
+    static long workOf(List<CountedCluster.Known> known) {
+        Map<Integer, Long> byCluster = new HashMap<>();
+        known.forEach(cluster -> byCluster.merge(
+                Collections.min(Lists.transform(cluster.matches(), CountedCluster.Match::configuration)),
+                cluster.counted().work(),
+                Math::max));
+        return byCluster.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     static Restoration none() {
-        return new Restoration(List.of(), _ -> {});
+        return new Restoration(List.of(), CountSharing.ALONE);
     }
 
     /**
@@ -53,7 +66,8 @@ final class Restoration {
                 .sorted(Comparator.comparingLong(cluster -> -cluster.counted().work()))
                 .forEach(cluster -> StoredCluster.levelsOf(cluster).forEach(orders::putIfAbsent));
         int mostKnown = orders.values().stream().mapToInt(List::size).max().orElse(0);
-        if (layouts.stream().anyMatch(layout -> layout.levels().size() > 2 * mostKnown)) {
+        if (layouts.stream().anyMatch(layout -> layout.levels().size() > 2 * mostKnown)
+                || LEAST_SHARE_DIVISOR * workOf(known) < counts.usualOrderWork()) {
             return layouts;
         }
         List<LevelLayout> arranged = KnownOrders.follow(model, layouts, orders);
@@ -91,7 +105,7 @@ final class Restoration {
                                 stored.known().matches().getFirst().configuration())) {
                     stored.sharesIfUnchanged(finished).ifPresent(own -> {
                         shares.putAll(own);
-                        whenUnchanged.accept(stored.known());
+                        counts.unchanged(stored.known());
                     });
                 }
             }

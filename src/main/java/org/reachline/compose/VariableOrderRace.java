@@ -1,14 +1,10 @@
 package org.reachline.compose;
 
-import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -104,22 +100,13 @@ final class VariableOrderRace {
         this.budget = budget;
         layouts = new TaskLayouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
-        nextChallenge = Math.max(
-                workshop.tuning().challengeWork(), KNOWN_WORK_FACTOR * Math.max(knownWork(), counts.usualOrderWork()));
-        nextRaceAfresh = nextChallenge;
+        long stoodWork = Math.max(Restoration.workOf(known), counts.usualOrderWork());
+        nextChallenge = Math.max(workshop.tuning().challengeWork(), KNOWN_WORK_FACTOR * stoodWork);
+        // A race that gets less than the known clusters took cannot get far.
+        nextRaceAfresh = Math.max(nextChallenge, AFRESH_HANDICAP * KNOWN_WORK_FACTOR * stoodWork);
         nextKnockout = Math.max(
                 nextChallenge, LongMath.saturatedMultiply(workshop.tuning().challengeWork(), KNOCKOUT_LATER));
         budget.savedCount().ifPresent(this::goOnFrom);
-    }
-
-    /** Returns what the known clusters have cost. Their order has stood its trials for as long. */
-    private long knownWork() {
-        Map<Integer, Long> byCluster = new HashMap<>();
-        known.forEach(cluster -> byCluster.merge(
-                Collections.min(Lists.transform(cluster.matches(), CountedCluster.Match::configuration)),
-                cluster.counted().work(),
-                Math::max));
-        return byCluster.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Its layout has won the trials that were due until then, so those are not repeated. */
@@ -227,7 +214,7 @@ final class VariableOrderRace {
     }
 
     private Restoration newRestoration() {
-        return saved == null ? new Restoration(known, counts::unchanged) : new Restoration(saved);
+        return saved == null ? new Restoration(known, counts) : new Restoration(saved);
     }
 
     private ClaimSharing scaledSharing() {

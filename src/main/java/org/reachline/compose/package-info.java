@@ -8,7 +8,8 @@
  *       all levels ({@code relation}). Timers that share a factor are divided by it, unless a window or a kept clock
  *       can tell the moments in between apart.
  *   <li>{@code Reachability} saturates the set under steps from the bottom up. Wherever the upper levels are at rest,
- *       the lower ones are closed under ticks too.
+ *       the lower ones are closed under ticks too. It takes one of the {@code ModeClusters} at a time, and the stored lemmas
+ *       of those that an earlier revision had ({@code CountedCluster}, {@code CountSharing}).
  *   <li>That set also holds the <i>moments</i> that pass while waiting. Only those that a step or a switch leads to
  *       count as states, and edges are counted for each delay in turn.
  *   <li>{@code ComposedSets} judges properties and time locks, and {@code ComposedWitnessSearch} finds paths.

@@ -87,7 +87,7 @@ final class StoredLemmasTest {
                 <@urgentExit:|urgent> switch @end : @Run -> @End when t.ready keep all
                 urgent switch @change : @End -> Change when fitter.back keep tool
                 property @runsOut : in @End leads to in Change within <6|4>
-                property @begins : in @End leads to in Change and fitter.back within 20
+                property @begins : in @End leads to in Change and fitter.back or in ARun or in BRun within 20
                 property @works : s.busy leads to not s.busy within 9
                 """.replace("@", name);
     }
@@ -152,8 +152,8 @@ final class StoredLemmasTest {
         String line = """
                 module Part { input condition open  input event opening  place waiting = 1, passed
                   transition pass : waiting%s }
-                module Door { output condition open = ajar  output event opening = swing  place shut = 1, ajar
-                  transition swing : shut[4, 4] -> ajar }
+                module Door { output condition open = ajar  output event opening = swing  place shut = 1, ajar, wide
+                  transition swing : shut[4, 4] -> ajar  transition latch : ajar[2, 2] -> wide }
                 configuration Line { instance part : Part  instance door : Door
                   connect door.open -> part.open  connect door.opening -> part.opening }
                 """;

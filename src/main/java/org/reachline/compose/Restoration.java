@@ -80,6 +80,12 @@ final class Restoration {
         return reordered;
     }
 
+    /** Whether most of the known work is that of narrower windows, of which one has proved useless. The others then mostly are too. */
+    boolean restsOnRefutedLemmas() {
+        return fitting.stream().anyMatch(StoredCluster::isRefuted)
+                && LEAST_SHARE_DIVISOR * workOf(known.stream().filter(CountedCluster.Known::isExact).toList()) < workOf(known);
+    }
+
     void load(SymbolicTask task, Reachability reachability) {
         for (CountedCluster.Known one : known) {
             StoredCluster stored = new StoredCluster(task, one);

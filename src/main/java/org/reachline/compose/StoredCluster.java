@@ -30,6 +30,7 @@ final class StoredCluster implements AutoCloseable {
     private final IdentityHashMap<MarkingDiagram, Forest.Root> loaded = new IdentityHashMap<>();
 
     private final Supplier<Boolean> keepsAllMoves = Suppliers.memoize(this::testMoves);
+    private boolean refuted;
 
     /**
      * Within the cluster, the entries lead to the moments, if it is still true. None of the functions tidies the forest.
@@ -103,6 +104,11 @@ final class StoredCluster implements AutoCloseable {
         return Optional.of(shares);
     }
 
+    /** Whether it had narrower windows, and some of its moves have proved to be gone. */
+    boolean isRefuted() {
+        return refuted;
+    }
+
     CountedCluster.Known known() {
         return known;
     }
@@ -124,13 +130,15 @@ final class StoredCluster implements AutoCloseable {
 
     /** If each move among the moments is still one, they are reachable by induction on their paths. The switches are the same. */
     private boolean testMoves() {
-        return known.matches().stream()
+        boolean kept = known.matches().stream()
                 .filter(match -> !match.earlierTakes().isEmpty())
                 .allMatch(match -> {
                     SymbolicConfiguration mode = task.modes.get(match.configuration());
                     return EarlierTiming.keepsAllMoves(
                             task, mode, match.earlierTakes(), set(mode, KeptStates::moments));
                 });
+        refuted = !kept;
+        return kept;
     }
 
     private int set(SymbolicConfiguration mode, Function<KeptStates, MarkingDiagram> part) {

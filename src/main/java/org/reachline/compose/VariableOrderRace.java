@@ -100,13 +100,18 @@ final class VariableOrderRace {
         this.budget = budget;
         layouts = new TaskLayouts(
                 this.task.model(), workshop.spaces(), workshop.tuning().grain());
+        scheduleTrials();
+        budget.savedCount().ifPresent(this::goOnFrom);
+    }
+
+    /** The order of known clusters, or the usual one on the same line, has stood its trials for as long as those took. */
+    private void scheduleTrials() {
         long stoodWork = Math.max(Restoration.workOf(known), counts.usualOrderWork());
         nextChallenge = Math.max(workshop.tuning().challengeWork(), KNOWN_WORK_FACTOR * stoodWork);
         // A race that gets less than the known clusters took cannot get far.
         nextRaceAfresh = Math.max(nextChallenge, AFRESH_HANDICAP * KNOWN_WORK_FACTOR * stoodWork);
         nextKnockout = Math.max(
                 nextChallenge, LongMath.saturatedMultiply(workshop.tuning().challengeWork(), KNOCKOUT_LATER));
-        budget.savedCount().ifPresent(this::goOnFrom);
     }
 
     /** Its layout has won the trials that were due until then, so those are not repeated. */
@@ -240,6 +245,11 @@ final class VariableOrderRace {
         }
         if (!attempt.searching()) {
             return;
+        }
+        if (restoration.restsOnRefutedLemmas()) {
+            known = known.stream().filter(CountedCluster.Known::isExact).toList();
+            scheduleTrials();
+            throw new Dismissed();
         }
         int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt);
         if (leader != favourite) {

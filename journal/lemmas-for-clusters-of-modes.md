@@ -1,0 +1,64 @@
+# Lemmas for clusters of modes
+
+## The problem
+
+After any edit to a timer or an arc, a composed task was counted again. [Stages](kept-graphs.md#stages) spared only configurations that the edited one cannot lead to.
+In a line of many products every mode leads to every other, through the changeover, so they spared nothing there.
+
+Work is in millions (M) of the meter's units, for whole checks with all trials of orders and all traces. It does not depend on the machine's load. A model wrote and measured all of this.
+
+## The design
+
+A *cluster* is a set of modes that switch between each other while they keep many states. For each, the store holds two *lemmas*: these entries lead to exactly these moments.
+One has the few entries of the cluster's first closure, and one has all. A later count takes a lemma only once it has itself reached all its entries. So it never holds an unreachable moment, and it ends only when every cluster is closed.
+
+| Choice | Why |
+|---|---|
+| A lemma's key is the cluster's canonical form | Tasks have no names. A prototype matched a revision with its parent by names. With a key, any earlier revision serves, renamed or not, and the job need not say who its parent is. |
+| Three slots for each key | An edit to a shared mode changes the entries of all products, but not their keys. With one slot it would push out the lemmas that its siblings need. |
+| Thin switches are told from the nets, not from the modules' spaces | The look-up then starts before the spaces are built. A wrong guess costs only time. |
+| Counts are reused if the moments are equal, the old entries are states, and the number of states is equal | Equal moments are not enough: a moment is a state if the cluster is entered by it. |
+| A `leads to` that holds is stored in its cluster's value | No digest of the states has to stand for them. A failure is judged again, since its trace leads through other clusters. |
+| A wider window is matched by the canonical form without the lengths of intervals | Guards, switches and what they keep are then equal by construction, and only steps and ticks need the test of `Inclusion`. A dropped guard or a new transition is not matched. |
+
+## What each part gains
+
+The first night has 70 full revisions of `modes.py`, seed 51, each checked after its parent on one thread. Of them 42 have new dynamics. Without lemmas those take 20,421M.
+
+| Step | Work | Share | Worst revision |
+|---|---|---|---|
+| Lemmas, counts and verdicts of equal clusters | 12,294M | 0.60 | 1.19 |
+| All below | 10,486M | **0.51** | 1.01 |
+
+| Part | Revisions | Before | After |
+|---|---|---|---|
+| Equal clusters: an edit to one product's timer | r001, r010, r032 | 412, 509, 417 | 121, 123, 117 |
+| The same: an edit to a shared small mode | r005, r026, r027 | 420, 405, 421 | 72, 73, 72 |
+| Starting from narrower windows | r007, r008, r017, r044, r058 | 471, 434, 511, 413, 475 | 247, 242, 270, 190, 248 |
+| Small modes no longer bring their order; and no trials where the usual order has stood them on this line | r014, r043, r054 | 543, 660, 583 | 434, 483, 453 |
+| Only the latter, since no order was brought | r024, r035, r041 | 378, 372, 350 | 357, 350, 328 |
+
+Of r001's gain, 144M is the count, and about 120M the four run-out times that keep their verdicts.
+
+SECOND
+
+## What limits it
+
+- **An edit that removes behaviour from every product** costs 0.85 to 1.0 of a cold check. A third of the revisions are such, and they are over half of the work that is left.
+- **Properties of the whole graph** are judged again: 55M on the usual diagrams. With a door that takes exactly 2 units, the diagrams grow, and it is 450M. Ruling out loops without time, and the home states, are most of that. Neither divides by cluster.
+- **Traces.** Reused modes have no history of their count, so a deep trace counts again as far as it needs. Two mistakes with 17 and 25 traces took 0.92 and 0.84 of a cold check, though their counts took a seventh and a half.
+- **The order is inherited.** The usual order breaks its ties by the canonical numbering, which any edit changes. On the larger diagrams, one such order takes 760M and another 1,000M. A revision that takes lemmas gets its ancestor's luck and not its own.
+
+## What went wrong on the way
+
+- The lemmas of `Off` and `Changeover` have three levels. They still counted as an inherited order, which is then challenged by a whole race beside the judging. That made three revisions 1.08 to 1.19 times dearer than cold.
+- That race began at twice the known work, and got a quarter of it: too little to reach even the count. It cost up to 210M and never won. It now begins at eight times.
+- A cluster whose lemma had entries that never came was computed, proved unchanged, and so was not stored. Each descendant then computed it again. It is now stored with its new entries.
+
+## The tests
+
+`StoredLemmasTest` compares chains of random revisions with the interpreter; 2,400 revisions of a longer run agreed too. Each of these mistakes was built in once, and a named test failed:
+entries not checked, ticks not checked, steps not checked, a switch's guard or what it keeps left out of the key, guards left out of the match of windows, equal moments taken for equal states, and a verdict reused though its wait goes on outside.
+My first cases for ticks, for steps and for the verdict did **not** catch their mistakes. Wrong moments change no count unless a step follows them.
+
+`ReuseLimitsTest` had a case that was expected to fail: an explored task of one configuration after an edit to a timer. No lemma helps there. It now tests an edit to one of two products, and the manual states the other as a limit.

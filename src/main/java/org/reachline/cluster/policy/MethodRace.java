@@ -46,7 +46,7 @@ public final class MethodRace {
     private long idleMillis;
     private boolean judging;
 
-    /** How many further compositions may run. One that has begun may be ahead of the first, so it is not ended when that has counted. */
+    /** How many further compositions may run. One that has begun may be ahead of the first, so it is not ended when that has counted, or stalls. */
     private int helpers;
 
     /** What has become of the runs, apart from their progress. */
@@ -135,8 +135,8 @@ public final class MethodRace {
                         ? Entitlement.IDLE_CORES
                         : entitlement(searches && !(roomForOne && composing), longShots > 0));
         lanes.add(entitlement(composes && !(roomForOne && searching), mayCompose && longShots > 0));
-        helpers = Math.max(helpers, helpersWanted());
-        boolean helped = mayCompose && !roomForOne && policy.deservesHelp(standing);
+        helpers = Math.max(helpers, policy.deservesHelp(standing) ? helpersWanted() : 0);
+        boolean helped = mayCompose && !roomForOne;
         for (int further = 1; lanes.size() < RunRole.LANES; further++) {
             lanes.add(entitlement(false, helped && further <= helpers));
         }

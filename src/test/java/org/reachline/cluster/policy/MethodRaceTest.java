@@ -262,6 +262,19 @@ final class MethodRaceTest {
                 .hasSize(helpers);
     }
 
+    @Test
+    void furtherCompositionsGoOnWhenTheFirstStalls() {
+        MethodRace race = new MethodRace(new RaceTerms(true, 0, null));
+        race.observe(search(0, 0), 0, composition(12_000, 100_000_000_000L, false), 8, 12_000);
+        List<Entitlement> before = race.decide(Set.of(), 8).subList(COMPOSITION + 1, RunRole.LANES);
+
+        race.observe(search(0, 0), 0, composition(100_000, 100_000_000_000L, false), 8, 88_000);
+
+        assertThat(race.decide(Set.of(), 8).subList(COMPOSITION + 1, RunRole.LANES))
+                .contains(Entitlement.ONE_IDLE_CORE)
+                .isEqualTo(before);
+    }
+
     @ParameterizedTest
     @CsvSource({"50000, 220000, true, 90000", "25000, 60000, false, 60000", "2000, 60000, true, 2001"})
     void theLessonIsTheCheaperMethodThoughAGroupOutranIt(

@@ -25,13 +25,16 @@ public final class ModeClusters {
     private static final double MOST_THIN_STATES = 20_000;
 
     /** Every trial of an order asks about the same model. The keys are compared by identity. */
-    private static final Map<Model, List<List<Integer>>> KNOWN = new MapMaker().weakKeys().makeMap();
+    private static final Map<Model, List<List<Integer>>> KNOWN =
+            new MapMaker().weakKeys().makeMap();
 
     private ModeClusters() {}
 
     /** Returns each cluster's configurations, ascending. They are the same for the model in its {@link TimeScale}. */
     public static List<List<Integer>> of(Model model) {
-        return model.configurations().size() == 1 ? List.of(List.of(0)) : KNOWN.computeIfAbsent(model, ModeClusters::divide);
+        return model.configurations().size() == 1
+                ? List.of(List.of(0))
+                : KNOWN.computeIfAbsent(model, ModeClusters::divide);
     }
 
     private static List<List<Integer>> divide(Model model) {

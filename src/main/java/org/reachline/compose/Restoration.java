@@ -83,7 +83,11 @@ final class Restoration {
     /** Whether most of the known work is that of narrower windows, of which one has proved useless. The others then mostly are too. */
     boolean restsOnRefutedLemmas() {
         return fitting.stream().anyMatch(StoredCluster::isRefuted)
-                && LEAST_SHARE_DIVISOR * workOf(known.stream().filter(CountedCluster.Known::isExact).toList()) < workOf(known);
+                && LEAST_SHARE_DIVISOR
+                                * workOf(known.stream()
+                                        .filter(CountedCluster.Known::isExact)
+                                        .toList())
+                        < workOf(known);
     }
 
     void load(SymbolicTask task, Reachability reachability) {

@@ -58,8 +58,15 @@ final class MethodTurns {
         boolean hasCore = task.runs().stream().anyMatch(Run::holdsCores);
         boolean mayHaveIdleCores = task.confirmed && task.runs().stream().noneMatch(run -> run.suspicion.any());
         for (int lane = 0; lane < lanes.size(); lane++) {
-            Entitlement entitlement =
-                    lanes.get(lane) == Entitlement.DUE || mayHaveIdleCores ? lanes.get(lane) : Entitlement.NONE;
+            // A task that may have ended a node starts nothing on idle cores, but its compositions that are under way
+            // keep their work.
+            boolean helps = task.confirmed
+                    && lane > RunRole.COMPOSITION.lane()
+                    && task.hasRun(lane)
+                    && task.run(lane, nowMillis).attempt != null;
+            Entitlement entitlement = lanes.get(lane) == Entitlement.DUE || mayHaveIdleCores || helps
+                    ? lanes.get(lane)
+                    : Entitlement.NONE;
             if (entitlement != Entitlement.NONE || task.hasRun(lane)) {
                 entitle(task.run(lane, nowMillis), entitlement, hasCore, nowMillis);
             }

@@ -90,6 +90,21 @@ class RivalRunsTest {
     }
 
     @Test
+    void theLossOfOneFurtherCompositionLeavesTheOthersTheirWork() {
+        Simulation cluster = racing(100);
+        submit(cluster, SimulatedTask.search(0, 1e6, 100).composedIn(200));
+        cluster.time.pass(20_000);
+        List<SimulatedAttempt> further = running(cluster, 0).stream()
+                .filter(attempt -> attempt.spec.role().lane() > 1)
+                .toList();
+
+        cluster.node(further.getFirst().spec.members().getFirst().peer()).kill();
+        cluster.time.pass(15_000);
+
+        assertThat(further.subList(1, further.size())).hasSize(2).allMatch(SimulatedAttempt::running);
+    }
+
+    @Test
     void aNewLeaderLeavesBothRunsAsTheyAre() {
         Simulation cluster = racing(20);
         submit(cluster, SimulatedTask.search(0, 3_000, 10).composedIn(300));

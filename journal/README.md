@@ -134,6 +134,9 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [A thousand nodes, their leader, and what a night loses](a-thousand-nodes.md)
 - [Node links](node-links.md)
 - [Large and slow requests, and threads that die](large-and-slow-requests.md)
+- [Draining nodes without losing the store](draining.md)
+- [Explaining a night](explaining-a-night.md)
+- [Short revisions first, and a quick `submit`](short-revisions-first.md)
 
 ## The catalog
 

@@ -27,7 +27,7 @@ A factory night with `--verdicts-only` has one task a revision, with a fixed est
 ## `submit`
 
 300 revisions of 390 kB took 33 s on two cores. Nine tenths of the samples were in reading each model, after its job existed, only to tell of mistakes early. No part of that reading had over a fifth, so no cache would have brought 5 s.
-A limit in time would make the exit code depend on the machine. So it reads models up to a million elements in all, and says how many it left out.
+A limit in time would make the exit code depend on the machine. So it reads models up to 400,000 elements in all, and says how many it left out.
 SUBMIT
 
 ## Short checks by day

@@ -36,7 +36,7 @@ import picocli.CommandLine.Spec;
 @Command(name = "submit", description = "Submit models to a cluster, and print each job's id once the job is durable.")
 final class SubmitCommand implements Callable<Integer> {
     /** To read models with so many elements in all takes about a second. A whole night would take ten times as long as to submit it. */
-    private static final long MOST_READ_ELEMENTS = 1_000_000;
+    private static final long MOST_READ_ELEMENTS = 400_000;
 
     private final AtomicLong readElements = new AtomicLong();
     private final AtomicInteger unreadModels = new AtomicInteger();

@@ -28,7 +28,7 @@ A factory night with `--verdicts-only` has one task a revision, with a fixed est
 
 300 revisions of 390 kB took 33 s on two cores. Nine tenths of the samples were in reading each model, after its job existed, only to tell of mistakes early. No part of that reading had over a fifth, so no cache would have brought 5 s.
 A limit in time would make the exit code depend on the machine. So it reads models up to 400,000 elements in all, and says how many it left out.
-SUBMIT
+On a busy machine, with the JVM held to two processors, they now take 3.5, 5.4 and 6.6 s, with about 9 s of processor time. 300 revisions of the factory take 2.2 to 2.6 s.
 
 ## Short checks by day
 
@@ -37,6 +37,5 @@ SUBMIT
 | | Checks | Median, s | Slowest 1%, s | Slowest, s |
 |---|---|---|---|---|
 | At the peak | 2,052 | 0.43 | 2.04 | 3.5 |
-PAUSE
 
 The earlier 5.2 s was the worst of 162 checks on a busy machine. Nothing was changed for this. The slowest checks need 0.6 to 1.6 s of processor time themselves, on nodes that had just started.

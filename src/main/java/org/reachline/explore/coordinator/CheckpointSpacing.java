@@ -31,8 +31,7 @@ final class CheckpointSpacing {
 
     private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
 
-    /** A repair takes about so many times as long as a checkpoint. */
-    private static final int REPAIR_PER_SAVING = 2;
+    
 
     /** A repair costs a group about this part of the time since its checkpoint. See {@code journal/mending-a-search.md}. */
     private static final double PART_REDONE = 0.4;
@@ -69,14 +68,18 @@ final class CheckpointSpacing {
     /**
      * The search has outlasted a fault with most of its tables.
      *
+     * @param loadNanos how long the lost shards took to load. A checkpoint takes about as long.
+     * @param refireNanos how long the rest of the repair took. The next takes as long again, unless a checkpoint comes first.
      * @param unsavedNanos for how long it had searched since its last checkpoint
      */
-    void recordRepaired(long repairNanos, long unsavedNanos, long nowNanos) {
+    void recordRepaired(long loadNanos, long refireNanos, long unsavedNanos, long nowNanos) {
         repaired = true;
-        costNanos = repairNanos / REPAIR_PER_SAVING;
+        costNanos = loadNanos;
+        earlierCostNanos = loadNanos;
         restoredNanos = nowNanos;
-        savedNanos = nowNanos - unsavedNanos;
+        savedNanos = nowNanos - Math.max(unsavedNanos, (long) (refireNanos / PART_REDONE));
     }
+
 
     /** Whether a move should begin with a checkpoint. A repair from an earlier one would have to fire steps again. */
     boolean isDueBeforeMove() {
@@ -117,10 +120,10 @@ final class CheckpointSpacing {
                 || (!repaired && isDueAfterFault(savedNanos - restoredNanos, nowNanos));
     }
 
-    /** Returns the interval at which checkpoints cost as much as the work that faults undo. Their sum is then least. */
+    /** Returns the interval at which checkpoints cost as much as the work that faults undo. Their sum is then least. One checkpoint that a pause has held up does not count. */
     private long youngsIntervalNanos(long nowNanos) {
         return (long)
-                Math.sqrt(2.0 * costNanos * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos) / PART_REDONE);
+                Math.sqrt(2.0 * Math.min(costNanos, 2 * earlierCostNanos) * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos) / PART_REDONE);
     }
 
     private boolean isDueAfterFault(long intervalNanos, long nowNanos) {

@@ -38,6 +38,7 @@ final class SearchRepair {
     private final SurvivingOwners survivors;
     private final long startNanos;
     private WaveOrder.Assign assignment;
+private long loadNanos;
 
     SearchRepair(
             SearchSession session,
@@ -61,7 +62,10 @@ final class SearchRepair {
         survivors.flush().ifPresentOrElse(flush -> settleAfter(survivors.workers(), flush, repair), repair);
     }
 
-    private void empty(Runnable then) {
+    /** Returns for how long it had run when the lost shards were loaded. */
+long loadNanos() { return loadNanos; }
+
+private void empty(Runnable then) {
         SearchPast past = parts.ledger().past(parts.roster().start());
         parts.waves()
                 .send(
@@ -87,9 +91,8 @@ final class SearchRepair {
     }
 
     private void refire(@Nullable CheckpointId restored, Consumer<WaveOrder.Assign> then) {
-        LOG.debug(
-                "the lost shards had owners after {} ms",
-                TimeUnit.NANOSECONDS.toMillis(session.nanoTime() - startNanos));
+        loadNanos = session.nanoTime() - startNanos;
+LOG.debug("the lost shards had owners after {} ms", TimeUnit.NANOSECONDS.toMillis(loadNanos));
         settleAfter(
                 assignment.owners(),
                 new WaveOrder.Refire(restored),

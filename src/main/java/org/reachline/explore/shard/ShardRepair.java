@@ -5,8 +5,8 @@ import java.util.BitSet;
 /**
  * Makes lost shards again from the states that their neighbours still hold. Used by the owner's thread.
  *
- * <p>The lost shards are dealt out empty, or as they were in a checkpoint. Every owner then fires the steps of its expanded states again, and sends on just the successors
- * that lie in lost shards. Afterwards each successor of an expanded state is again held by its owner, and the search can go on. See
+ * <p>The lost shards are dealt out empty, or as they were in a checkpoint. Every owner then fires the steps of its expanded states again, or reads their successors
+ * from a log, and sends on just those that lie in lost shards. Afterwards each successor of an expanded state is again held by its owner, and the search can go on. See
  * {@code journal/mending-a-search.md}.
  */
 public interface ShardRepair {

@@ -44,10 +44,27 @@ class CheckpointSpacingTest {
     @Test
     void afterARepairTheTimeBeforeTheFaultCountsTowardsTheNext() {
         CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
-        spacing.recordRepaired(8 * SECOND, 12 * SECOND, 0);
+        spacing.recordRepaired(4 * SECOND, SECOND, 12 * SECOND, 0);
 
         assertThat(spacing.isDue(false, true, 7 * SECOND)).isFalse();
         assertThat(spacing.isDue(false, true, 8 * SECOND)).isTrue();
+    }
+
+    @Test
+    void aRepairThatHadToFireManyStepsAgainIsFollowedByACheckpoint() {
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
+        spacing.recordRepaired(2 * SECOND, 9 * SECOND, SECOND, 0);
+
+        assertThat(spacing.isDue(false, true, 0)).isTrue();
+    }
+
+    @Test
+    void oneCheckpointThatAPauseHeldUpDoesNotPutOffTheNext() {
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, () -> true, 0);
+        spacing.recordRepaired(SECOND, 0, 0, 0);
+        spacing.recordSaved(12 * SECOND, 0);
+
+        assertThat(spacing.isDue(false, true, 15 * SECOND)).isTrue();
     }
 
     private List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {

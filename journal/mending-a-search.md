@@ -12,7 +12,7 @@ A fault still ends the attempt, but its workers keep their tables for 20 s (`Wor
 1. **Flush.** The survivors send again what did not arrive, from a window of their last 16 MB of batches, and then what was outgoing.
 2. **Deal.** Shards that no survivor holds whole get new owners.
 3. **Load.** They get what they held in the last checkpoint, if that can be read at once.
-4. **Refire.** Every owner fires the steps of its visited states again, and sends on the successors that lie in the lost shards. After a load, it leaves out the markings that have not changed since that checkpoint.
+4. **Refire.** Every owner fires the steps of its visited states again, and sends on the successors that lie in the lost shards. After a load, it [reads them from a log](#the-log-of-sent-batches) if it can, and else leaves out the markings that have not changed since that checkpoint.
 5. The entries are added again, and the search goes on.
 
 Each step ends at a consistent cut. Nothing is expanded, moved or saved in between.
@@ -47,7 +47,7 @@ By induction on the time of first insertion, every state that was ever stored is
 | Option | Verdict |
 |---|---|
 | Repair within the attempt | Quicker by a few milliseconds, but it cannot outlast the coordinator, which is one loss in six on six nodes. It also needs a second way through the scheduler. |
-| Log all batches since the checkpoint, and replay them | It needs no code for each kind of table. But a move breaks it until the next checkpoint, and every calm search pays for the log. Not built. |
+| Log all batches since the checkpoint, and replay them | It needs no code for each kind of table. But a move breaks it until the next checkpoint, and every calm search pays for the log. Rejected at first, [wrongly](#the-log-of-sent-batches). |
 | Refire into the shards of every owner that lacks a batch | At a fault nearly all pairs have a batch in flight, so this is a whole further search. The window replaces it. |
 | Place the copies of a checkpoint so that 20 losses of 400 spare it | Two copies cannot. With the tables kept, such a loss costs the 20 shares and one pass, whatever becomes of the checkpoint. Not changed. |
 
@@ -90,18 +90,18 @@ It then broke the repair on purpose, one line at a time, and ran the part of `Re
 | Expanding without hints | No. The simulated tasks were so small that their states had **no hints at all**. | `PackedRepairTest`. `RepairTest` has a kind with hints too. |
 | An owner's own sightings; those of the map; those of the checkpoint | No, three times. Many states met each goal. | `aFindingOutlastsTheNodeThatMadeIt`, whose findings have one marking each |
 | Marking gained groups as changed | No | `MarkingHandoverTest` |
-| Asking whether the survivors contain the checkpoint | No | Still none |
+| Asking whether the survivors contain the checkpoint | No | `RepairPlanTest` |
 
 Four local processes then searched with diagrams, words, zones and packed states, of 3e5 to 4e7 states, while one to three were killed or paused for 10 s. States, edges and findings were those of the calm runs. Four of the faults led to a repair, none of them from a checkpoint.
 
-`RepairTest` gave no wrong answer on 24 further seeds. On two of them, a suspended search did not go on with tables, which its test expects. In the one that was looked into, the only owner was the node that left.
+`RepairTest` gave no wrong answer on 24 further seeds. On two of them, a suspended search did not go on with tables, which its test expects. The only owner was the node that left. The test now allows just that, and runs both seeds.
 
 **A saved composition** was only read. Its key is the whole task. Its pieces are named by their digest, so two saves cannot mix. A partial count only adds reachable starting points, and a level that no longer fits is computed again.
 A complete count is trusted as it is. So a release that changes what a level's values mean, or mends a wrong count, must raise the number in its key.
 
 ## What still goes back to the checkpoint
 
-- A search on disk, one that was loaded from a kept graph, and one that has begun to judge properties, since that frees its tables.
+- A search on disk, and one that was loaded from a kept graph. So does one that judges properties after a search of words, or with a team of threads.
 - An untimed search whose checkpoint has more states than its survivors. Its log cannot be loaded by shard.
 
 ## Smaller mends
@@ -125,6 +125,77 @@ The old case is therefore back beside it, with its seed, faults and limit, as a 
 `SimulationTest` at first required resent batches in 2% of its runs. That floor gave way to one in `RepairTest`, which loses batches on purpose. A model that wrote neither counted: 11 of the 1,200 random runs resend, and 26 of the 48 deliberate ones, at least two of each kind.
 So the path is run as often as was asked. But **the move was not as strict,** since nothing held it beside the other random faults any more. `SimulationTest` again requires 5 such runs, which is half of what is seen, as for its other floors.
 
+## The log of sent batches
+
+With zones, the loop of 3.24e10 states takes 13 s on six nodes, and meets no fault. So all figures from here on force `--method diagrams` for it, and add two giants on zones as long searches of the kind that real plants have.
+
+A profile of six nodes under faults had 4,220 samples in expanding, 1,860 in writing checkpoints, 670 in refiring, and 60 in loading. I had expected the load to lead. But refiring computes the images of *whole* visited sets, and took up to 13 s of one repair.
+All mail of a search of 70 s was only 225 MB. So each owner of sets now keeps what it has sent since its last two checkpoints (`SenderLog`), in at most an eighth of its free memory.
+In a repair it reads its own batches for the lost shards, and routes them under the new map. That needs no new message, and each owner decides alone whether its log will do.
+
+It is sound where an owner has itself expanded all that it has gained since the checkpoint, and has given no shard away. Each successor is then in the log or in its own tables.
+Shards that it gained in a repair come from that checkpoint, so they do no harm. A move ends the log, and refiring remains for that case. `SenderLogTest` mixes checkpoints, moves and repairs at random.
+
+| Change | What showed the need | Gain, from single runs |
+|---|---|---|
+| The log | Refiring took 2.3, 13.4 and 5.4 s | 0.2 to 3 s for diagrams, and 0.5 to 7 s for zones |
+| After a fault, a move begins with a checkpoint, which all owners then note | A fault 3 s after a move refired for 24 s | Not measured alone |
+| Checkpoints after a repair by Young's rule, with the time before the fault counted | Each attempt began anew, and held for 3 s in every 8 to 10 | One in 17 to 35 s. The part redone, 0.4, is an estimate. |
+| No move soon after a repair | Moves of 3 to 17 s followed most repairs | Not measured alone |
+| A paused process is awaited for 8 s more for each GiB that it holds | A pause of 10 s cost 8 s and a repair of 12 to 24 s | It costs the 10 s |
+| No owner takes more than half of a heavy owner's shards | One newcomer loaded and replayed for 17 s, and then caught up alone | Vehicles took 184 s before and 145 and 154 s after, on other machines |
+| Caches of diagrams grow during an operation | See below | The loop ends |
+
+**Noticing a pause in 2 to 3 s** was considered and not built. With repairs of 5 to 11 s it gains nothing on a pause of 10 s, and from outside a long collection looks the same. A process that never wakes now costs up to 12 s more.
+
+**Who loads.** A small model of five owners, with a fault every 30 s, gave the part of the calm speed that is left. The columns are the most that one owner takes of a lost one's shards. The lightest are served first.
+
+| One node would load all in | All | Half | An equal part |
+|---|---|---|---|
+| 36 s | 0.76 | 0.76 | 0.56 |
+| 80 s | 0.47 | 0.63 | 0.52 |
+| 200 s | 0 | 0.29 | 0.43 |
+
+Equal parts lose since newcomers never fill. That is why they had failed before.
+
+**The loop's real obstacle was no fault.** Near 2.9e10 states an owner ran out of memory in five of seven runs, calm ones too. The search then went back to its checkpoint, in equal parts, on which it hardly got further. I have no trace of such a failure, so the cause is inferred from the peaks below.
+The caches of diagram operations are sized by the operations before. After small ones they have 1,024 entries, and a large one then computes each result again and again, and makes equal nodes each time.
+They now grow when they are overrun. In one calm local run of each, young nodes peaked at 1,820 MB before and 1,230 MB after, and passed 500 MB nine times before and twice after. Growth then began sooner still, and none of seven runs on machines ran out.
+
+**Judging** frees the tables, but keeps every marking with its set. After a fault an owner puts those back, and the search is repaired as if it had just been counted. The property at hand still starts again.
+A group on disk does not do this, so the slow seed of `journal/bugs/slow-simulated-judging.md` remains.
+
 ## On separate machines
 
 The question for them: does a long search end within 1.5 times its calm time where copies cross real links, a killed node's files are on a disk of its own, and no other work shares the cores?
+Each figure is one run on six machines of its own, of which one is killed or paused for 10 s every 30 s. Machines differ by up to twice, so a ratio is good to about a third. Every count was exact.
+
+| Seconds | Calm | Under faults | Ratio |
+|---|---|---|---|
+| The loop on diagrams, before these changes, one core | | 2.0e10 states at 470 s | |
+| With the log but without growing caches | 369, and one unfinished at 470 | Two unfinished at 470 | |
+| With all, one core and 2.3 GB | 389 | 540 | 1.4 |
+| With all, one thread of two cores | 203 | 417; 405 with other faults | 2.0 |
+| Vehicles on zones | 72; 97 | 145; 154 | 1.5 to 2.1 |
+| Pallets of 2e9 on zones | 112; 121 | 186 with one loader; 242 | 1.6; 2.0 |
+| The loop on twelve, of whose nine workers a third are replaced each minute | 202 | 258 | 1.3 |
+
+So every search ends now, but **1.5 is mostly missed.** Of each 30 s, a pause takes 10, and a kill 5 to 11, or 3 more if it hits the leader. A checkpoint holds for 3 to 5 s. A returning node stays idle until the next fault, since a move would cost more than it gains, so the group has one owner fewer.
+A fault that costs 10 s of every 30 makes a ratio of 1.5 by itself. To get below that, a repair must take under 5 s, and that needs sets that are written and read three times as fast.
+The last change to the spacing, which saves at once after a repair that had to refire, came after these runs.
+
+### Untimed searches, and slow machines
+
+Kanban 10 with `--spread`, on one-core machines that had warmed up for under a minute:
+
+| Machines | Target | Undisturbed | With a member that was named as slow |
+|---|---|---|---|
+| 16 | 30 | 33 | Over 60, twice |
+| 32 | 19 | 18, 25 | 44 |
+| 64 | 10 | 13, 25 | 58 |
+| 128 | 7 | 33, the cluster's first job | Over 60 |
+
+- **Dropping a slow member cost far more than bearing it.** An untimed repair goes through all states, and took 9 to 32 s. The spells lasted 2 to 7 s, and most were at 35 to 40% of the usual speed. A group that would have to stop now bears a third of the speed or more for 10 s.
+- **A wrong guess.** Two runs lost 10 s to a new shard function between the same owners. So I allowed that only with at most 4 stored states for each pending one, for 16. Four of five runs on 32 and 64 machines then sent 11 GB, for 1 to 2, and took 25 to 47 s.
+  They had probably kept the first function, which hashes all bits. It went back to 16. The first function should be chosen before the search is large, whatever that ratio.
+- A silent machine of 128 was not tried. By these repairs it costs about 3 s to notice and 9 to 11 s to mend, against a target of 6.

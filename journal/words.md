@@ -104,4 +104,28 @@ One thread on a transfer line: about 40% finding images, 12% joining them, 18% t
 
 ## Could zones replace them?
 
-The question for 128 machines: do zones, with markings owned by a place invariant of the frequent steps, search the giants as fast as words do? And what do an untimed search and a silent machine cost there now?
+Words would go if zones made the giants no slower on 1, 16 and 128 cores. **They do not, so words stay.** These are wall seconds of `check --no-reuse` on separate machines of 8 cores, in single runs. The runs on one thread ran three at a time.
+"Chosen" is `--method explore`, which takes diagrams and may turn to words.
+
+| | One thread: chosen | Words | Zones | 8 threads: chosen | Words | Zones |
+|---|---|---|---|---|---|---|
+| Transfer | 50 | 118 | 93 | 13 | 27 | 17 |
+| Vehicles | 88 | Over 240 | 103 | 21 | Over 90 | 20 |
+| Pallets | 231 | Over 240 | Over 240 | 23 | Over 90 | 77 |
+| Safety cells | 85 | 100 | Over 240 | 27 | 26 | 68 |
+| Controller | 72 | 51 | Over 240 | 15 | 18 | 88 |
+
+Words are chosen only for the controller and, on many machines, for safety cells and transfer lines. For the controller and the safety cells, zones are 2.5 to 6 times slower than that choice, which is the one that 0.6.0 makes. Sixteen threads and 128 machines were not tried.
+
+The question for many machines: does owning markings by a *key*, a place invariant of the frequent steps, make up for that? A trial hashed each group of markings by such a key, which a scout had chosen beforehand. Each cell has the seconds, the busy seconds and the MB sent, on 32 one-core machines.
+An asterisk marks a run that was restarted for a slow machine.
+
+| | Without the key | With it, in rounds | With it, running freely |
+|---|---|---|---|
+| Vehicles, zones | 39*; 363; 634 | 29; 476; 918 | 23; 579; 1,579 |
+| Transfer, zones | 28; 226; 356 | 38*; 396; 526 | Over 45; over 940 |
+| Pallets, zones: the zones found in about 50 s, of 1.1e8 | 5.1e7* | 3.6e7 | 6.6e7 |
+| Vehicles, words | 47; 1,122; 7,103 | | 39; 733; 3,104 |
+
+On zones the key *raises* the work and the bytes, as it did on diagrams. Markings with the same clocks share their sets and images, and the key parts them. It shortens the vehicles only by ending the waits for rounds, at 1.6 times the work.
+It saves words a third of their work, but words are not chosen for vehicles. So the key was not built.

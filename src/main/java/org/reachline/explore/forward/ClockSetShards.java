@@ -1,7 +1,6 @@
 package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
@@ -77,7 +76,8 @@ final class ClockSetShards implements MemoryShards {
     private final Router router;
     private final Expander expander;
     private final CountingPlan counting;
-    private final SearchTeam team;
+    private final SetRepair repair;
+private final SearchTeam team;
     private final ClockSets.DividedRoots roots;
     private final BiConsumer<StateSets, Moves> route;
     private boolean inRounds;
@@ -96,13 +96,7 @@ final class ClockSetShards implements MemoryShards {
 
     private BitSet owned = new BitSet();
 
-    /** The shards of the latest repair. */
-    private BitSet lost = new BitSet();
-
-    private @Nullable SetRefiring refiring;
-
-    /** The batches of its {@link SenderLog} that this repair has yet to send again. */
-    private Deque<byte[]> unreplayed = new ArrayDeque<>();
+    
 
     /** Closing it closes the account. */
     ClockSetShards(
@@ -123,7 +117,7 @@ final class ClockSetShards implements MemoryShards {
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
-        route = router::route;
+        route = router::route; repair = new SetRepair(store, expander, router);
         team = new SearchTeam(expander, store, growth, portions, memory);
         roots = (keep, part, parts) -> {
             store.updatePart(keep, part, parts);
@@ -227,9 +221,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void resume() {
-        refiring = null;
-        unreplayed.clear();
-        threads = 1;
+        repair.abandon(); threads = 1;
         team.resize(1);
         if (uncounted != null) {
             counting.abandonEnd();
@@ -244,26 +236,18 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public void beginRepair(BitSet lostShards) {
-        lost = lostShards;
-        router.log.beginRepair();
-
-        // The sums of a group may have arrived without its markings.
-        lost.stream().map(ShardFunction::groupOf).distinct().forEach(counting::forget);
+        repair.begin(lostShards);
     }
 
     @Override
     public void restoreLost(byte[] batch) {
         collectIfDue();
-        router.onlyFor(lost, () -> router.absorb(batch));
+        repair.restore(batch);
     }
 
     @Override
     public void refire(int checkpointsBack) {
-        Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
-        unreplayed = logged.orElseGet(ArrayDeque::new);
-        refiring = lost.isEmpty() || logged.isPresent()
-                ? null
-                : new SetRefiring(store, expander, router, lost, checkpointsBack);
+        repair.refire(checkpointsBack);
     }
 
     @Override
@@ -275,22 +259,16 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public boolean settle() {
         boolean any = !settled();
-        if (!unreplayed.isEmpty()) {
+        for (long work = 0; !settled() && work < portions.work(); ) {
             collectIfDue();
-            router.onlyFor(lost, () -> router.replay(unreplayed.remove()));
-        }
-        for (long work = 0; refiring != null && work < portions.work(); ) {
-            collectIfDue();
-            long done = refiring.advance();
-            work += done;
-            refiring = done == 0 ? null : refiring;
+            work += repair.advance();
         }
         return any;
     }
 
     @Override
     public boolean settled() {
-        return refiring == null && unreplayed.isEmpty();
+        return repair.isDone();
     }
 
     @Override

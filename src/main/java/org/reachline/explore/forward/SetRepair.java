@@ -1,0 +1,72 @@
+package org.reachline.explore.forward;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.ShardFunction;
+
+/**
+ * One owner's part in a {@link org.reachline.explore.shard.ShardRepair} of sets. It sends the successors in the lost shards again from its
+ * {@link SenderLog} if it can, and else finds them by {@link SetRefiring}. Used by the owner's thread.
+ */
+final class SetRepair {
+    private final MarkingStore store;
+    private final Expander expander;
+    private final Router router;
+
+    /** The shards of the latest repair. */
+    private BitSet lost = new BitSet();
+
+    private @Nullable SetRefiring refiring;
+
+    /** The batches of the log that it has yet to send again. */
+    private Deque<byte[]> unreplayed = new ArrayDeque<>();
+
+    SetRepair(MarkingStore store, Expander expander, Router router) {
+        this.store = store;
+        this.expander = expander;
+        this.router = router;
+    }
+
+    void begin(BitSet lostShards) {
+        lost = lostShards;
+        router.log.beginRepair();
+        // The sums of a group may have arrived without its markings.
+        lost.stream().map(ShardFunction::groupOf).distinct().forEach(expander.counting::forget);
+    }
+
+    /** Takes the states of the lost shards from a batch of a checkpoint. */
+    void restore(byte[] batch) {
+        router.onlyFor(lost, () -> router.absorb(batch));
+    }
+
+    void refire(int checkpointsBack) {
+        Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
+        unreplayed = logged.orElseGet(ArrayDeque::new);
+        refiring = lost.isEmpty() || logged.isPresent() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack);
+    }
+
+    /** Sends one batch again, or fires the steps of a few markings. Returns the work, for which a batch counts as much as it has bytes. */
+    long advance() {
+        if (refiring == null) {
+            byte[] batch = unreplayed.remove();
+            router.onlyFor(lost, () -> router.replay(batch));
+            return batch.length;
+        }
+        long work = refiring.advance();
+        refiring = work == 0 ? null : refiring;
+        return work;
+    }
+
+    boolean isDone() {
+        return refiring == null && unreplayed.isEmpty();
+    }
+
+    void abandon() {
+        refiring = null;
+        unreplayed.clear();
+    }
+}

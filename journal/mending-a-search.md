@@ -142,11 +142,12 @@ Shards that it gained in a repair come from that checkpoint, so they do no harm.
 | After a fault, a move begins with a checkpoint, which all owners then note | A fault 3 s after a move refired for 24 s | Not measured alone |
 | Checkpoints after a repair by Young's rule, with the time before the fault counted | Each attempt began anew, and held for 3 s in every 8 to 10 | One in 17 to 35 s. The part redone, 0.4, is an estimate. |
 | No move soon after a repair | Moves of 3 to 17 s followed most repairs | Not measured alone |
-| A paused process is awaited for 8 s more for each GiB that it holds | A pause of 10 s cost 8 s and a repair of 12 to 24 s | It costs the 10 s |
+| A paused process is awaited for 8 s more for each GiB that it holds, from 256 MiB on | A pause of 10 s cost 8 s and a repair of 12 to 24 s | It costs the 10 s |
 | No owner takes more than half of a heavy owner's shards | One newcomer loaded and replayed for 17 s, and then caught up alone | Vehicles took 184 s before and 145 and 154 s after, on other machines |
 | Caches of diagrams grow during an operation | See below | The loop ends |
 
 **Noticing a pause in 2 to 3 s** was considered and not built. With repairs of 5 to 11 s it gains nothing on a pause of 10 s, and from outside a long collection looks the same. A process that never wakes now costs up to 12 s more.
+At first small holdings counted too, as in the runs below. That broke the 8.3 s that `SchedulingTest` allows, which other models noticed.
 
 **Who loads.** A small model of five owners, with a fault every 30 s, gave the part of the calm speed that is left. The columns are the most that one owner takes of a lost one's shards. The lightest are served first.
 
@@ -163,7 +164,7 @@ The caches of diagram operations are sized by the operations before. After small
 They now grow when they are overrun. In one calm local run of each, young nodes peaked at 1,820 MB before and 1,230 MB after, and passed 500 MB nine times before and twice after. Growth then began sooner still, and none of seven runs on machines ran out.
 
 **Judging** frees the tables, but keeps every marking with its set. After a fault an owner puts those back, and the search is repaired as if it had just been counted. The property at hand still starts again.
-A group on disk does not do this, so the slow seed of `journal/bugs/slow-simulated-judging.md` remains.
+A group on disk does not do this, and goes back to its checkpoint. The slow seed of `journal/bugs/slow-simulated-judging.md` now ends in time, but only since other messages make it draw other faults, or judging asks less. Which was not found out.
 
 ## On separate machines
 

@@ -16,6 +16,9 @@ final class SilenceAllowance {
      */
     private static final long MILLIS_PER_GIB_HELD = 8_000;
 
+    /** Fewer are made again within a second or two. */
+    private static final long LEAST_BYTES_TO_AWAIT = 256 << 20;
+
     /** A search gives up a silent member after 30 s by itself. */
     private static final long LONGEST_STANDSTILL_MILLIS = 20_000;
 
@@ -37,12 +40,14 @@ final class SilenceAllowance {
      * if the worker's process only stands still, as in a pause of its collector. Such a worker gets more for the memory that its work holds.
      */
     long millis(boolean standsStill, long heldBytes, int quietNodes, int nodes) {
-        if (standsStill) {
+        if (standsStill && heldBytes >= LEAST_BYTES_TO_AWAIT) {
             return Math.min(
                     LONGEST_STANDSTILL_MILLIS,
                     LONGEST_MILLIS + (long) (MILLIS_PER_GIB_HELD * ((double) heldBytes / (1 << 30))));
         }
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
-        return massSilence ? LONGEST_MILLIS : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
+        return standsStill || massSilence
+                ? LONGEST_MILLIS
+                : Math.clamp(3 * worstDelayMillis, SHORTEST_MILLIS, LONGEST_MILLIS);
     }
 }

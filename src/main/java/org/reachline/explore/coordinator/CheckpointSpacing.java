@@ -31,8 +31,6 @@ final class CheckpointSpacing {
 
     private static final long LEAST_NANOS_AFTER_FAULT = TimeUnit.SECONDS.toNanos(1);
 
-    
-
     /** A repair costs a group about this part of the time since its checkpoint. See {@code journal/mending-a-search.md}. */
     private static final double PART_REDONE = 0.4;
 
@@ -80,7 +78,6 @@ final class CheckpointSpacing {
         savedNanos = nowNanos - Math.max(unsavedNanos, (long) (refireNanos / PART_REDONE));
     }
 
-
     /** Whether a move should begin with a checkpoint. A repair from an earlier one would have to fire steps again. */
     boolean isDueBeforeMove() {
         return repaired;
@@ -122,8 +119,10 @@ final class CheckpointSpacing {
 
     /** Returns the interval at which checkpoints cost as much as the work that faults undo. Their sum is then least. One checkpoint that a pause has held up does not count. */
     private long youngsIntervalNanos(long nowNanos) {
-        return (long)
-                Math.sqrt(2.0 * Math.min(costNanos, 2 * earlierCostNanos) * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos) / PART_REDONE);
+        return (long) Math.sqrt(2.0
+                * Math.min(costNanos, 2 * earlierCostNanos)
+                * Math.max(LEAST_NANOS_TO_FAULT, nowNanos - restoredNanos)
+                / PART_REDONE);
     }
 
     private boolean isDueAfterFault(long intervalNanos, long nowNanos) {

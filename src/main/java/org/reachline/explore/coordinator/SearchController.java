@@ -119,9 +119,10 @@ final class SearchController {
         phase = Progress.Phase.RESTORING;
         long sinceNanos = session.nanoTime();
         SearchRepair repair = new SearchRepair(session, parts, poller, plan, balancer.current());
-repair.start(last -> {
+        repair.start(last -> {
             long repairNanos = session.nanoTime() - sinceNanos;
-            spacing.recordRepaired(repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
+            spacing.recordRepaired(
+                    repair.loadNanos(), repairNanos - repair.loadNanos(), plan.unsavedNanos(), session.nanoTime());
             // The new owners are busy catching up, which says nothing of the balance. A move would also take about as
             // long again.
             balancer.adopt(last, repairNanos, parts.ledger().busyNanos());
@@ -280,7 +281,8 @@ repair.start(last -> {
     /** Whether a move to some owners should wait, so that the checkpoint before it takes the place of a regular one. */
     private boolean awaitsCheckpoint(List<SearchParty> wanted) {
         return spacing.isDueBeforeMove()
-                && (parts.checkpoints().busy() || (spacing.defersMove(session.nanoTime()) && !balancer.needsAllMembers()))
+                && (parts.checkpoints().busy()
+                        || (spacing.defersMove(session.nanoTime()) && !balancer.needsAllMembers()))
                 && new HashSet<>(wanted).containsAll(balancer.current().owners());
     }
 

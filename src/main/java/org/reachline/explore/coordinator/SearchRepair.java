@@ -38,7 +38,7 @@ final class SearchRepair {
     private final SurvivingOwners survivors;
     private final long startNanos;
     private WaveOrder.Assign assignment;
-private long loadNanos;
+    private long loadNanos;
 
     SearchRepair(
             SearchSession session,
@@ -63,9 +63,11 @@ private long loadNanos;
     }
 
     /** Returns for how long it had run when the lost shards were loaded. */
-long loadNanos() { return loadNanos; }
+    long loadNanos() {
+        return loadNanos;
+    }
 
-private void empty(Runnable then) {
+    private void empty(Runnable then) {
         SearchPast past = parts.ledger().past(parts.roster().start());
         parts.waves()
                 .send(
@@ -92,7 +94,7 @@ private void empty(Runnable then) {
 
     private void refire(@Nullable CheckpointId restored, Consumer<WaveOrder.Assign> then) {
         loadNanos = session.nanoTime() - startNanos;
-LOG.debug("the lost shards had owners after {} ms", TimeUnit.NANOSECONDS.toMillis(loadNanos));
+        LOG.debug("the lost shards had owners after {} ms", TimeUnit.NANOSECONDS.toMillis(loadNanos));
         settleAfter(
                 assignment.owners(),
                 new WaveOrder.Refire(restored),

@@ -77,7 +77,7 @@ final class ClockSetShards implements MemoryShards {
     private final Expander expander;
     private final CountingPlan counting;
     private final SetRepair repair;
-private final SearchTeam team;
+    private final SearchTeam team;
     private final ClockSets.DividedRoots roots;
     private final BiConsumer<StateSets, Moves> route;
     private boolean inRounds;
@@ -95,8 +95,6 @@ private final SearchTeam team;
     private @Nullable MemoryAccount backwardMemory;
 
     private BitSet owned = new BitSet();
-
-    
 
     /** Closing it closes the account. */
     ClockSetShards(
@@ -117,7 +115,8 @@ private final SearchTeam team;
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
-        route = router::route; repair = new SetRepair(store, expander, router);
+        route = router::route;
+        repair = new SetRepair(store, expander, router);
         team = new SearchTeam(expander, store, growth, portions, memory);
         roots = (keep, part, parts) -> {
             store.updatePart(keep, part, parts);
@@ -221,7 +220,8 @@ private final SearchTeam team;
 
     @Override
     public void resume() {
-        repair.abandon(); threads = 1;
+        repair.abandon();
+        threads = 1;
         team.resize(1);
         if (uncounted != null) {
             counting.abandonEnd();

@@ -46,7 +46,9 @@ final class SetRepair {
     void refire(int checkpointsBack) {
         Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
         unreplayed = logged.orElseGet(ArrayDeque::new);
-        refiring = lost.isEmpty() || logged.isPresent() ? null : new SetRefiring(store, expander, router, lost, checkpointsBack);
+        refiring = lost.isEmpty() || logged.isPresent()
+                ? null
+                : new SetRefiring(store, expander, router, lost, checkpointsBack);
     }
 
     /** Sends one batch again, or fires the steps of a few markings. Returns the work, for which a batch counts as much as it has bytes. */

@@ -9,7 +9,7 @@ class SilenceAllowanceTest {
 
     @Test
     void aProcessThatStandsStillIsAwaitedLongerTheMoreItHolds() {
-        assertThat(allowance.millis(true, 0, 1, 6)).isEqualTo(8_000);
+        assertThat(allowance.millis(true, 200 << 20, 1, 6)).isEqualTo(8_000);
         assertThat(allowance.millis(true, 1L << 30, 1, 6)).isEqualTo(16_000);
         assertThat(allowance.millis(true, 1L << 40, 1, 6)).isEqualTo(20_000);
     }

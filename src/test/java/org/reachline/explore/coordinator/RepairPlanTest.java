@@ -24,7 +24,6 @@ import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Cbor;
-import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 
@@ -37,7 +36,7 @@ class RepairPlanTest {
             .toList();
     private static final CheckpointId ID = new CheckpointId(3, 2);
     private static final Pointer POINTER =
-            new Pointer(Release.version(), ID, new StoredFile(ID.manifest(), List.of(NODE)), 9, 0, List.of());
+            new Pointer(Pointer.format(), ID, new StoredFile(ID.manifest(), List.of(NODE)), 9, 0, List.of());
     private static final Checkpoints.Saved SAVED = new Checkpoints.Saved(POINTER, Manifest.empty(new byte[0]));
 
     @Test

@@ -51,8 +51,12 @@ final class RandomStationLines {
     }
 
     static boolean isUsable(String text) {
+        return isUsable(text, MOST_STATES);
+    }
+
+    static boolean isUsable(String text, int mostStates) {
         try {
-            return PlainExplorer.tryExplore(Task.of(ModelReader.read(Models.sources(text))), MOST_STATES)
+            return PlainExplorer.tryExplore(Task.of(ModelReader.read(Models.sources(text))), mostStates)
                     .filter(outcome -> outcome.shares().stream()
                                     .mapToLong(share -> share.states().longValue())
                                     .sum()

@@ -39,3 +39,7 @@ On a busy machine, with the JVM held to two processors, they now take 3.5, 5.4 a
 | At the peak | 2,052 | 0.43 | 2.04 | 3.5 |
 
 The earlier 5.2 s was the worst of 162 checks on a busy machine. Nothing was changed for this. The slowest checks need 0.6 to 1.6 s of processor time themselves, on nodes that had just started.
+
+With the leader paused, 567 checks on a busy machine took up to 7.1, 7.4, 13.8 and 17.4 s in four phases. The last two are probably the script's own wait of 10 s for the paused member.
+The 7 s match a member's call to the paused leader, which ran to its limit (the 2 s asked for, and 5 s) although another had long been elected. Such a call now ends with 503 as soon as the member knows a new leader.
+The gain is not measured: the machine was too busy. So the aim of 4 s is not shown.

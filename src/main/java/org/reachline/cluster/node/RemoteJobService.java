@@ -50,6 +50,8 @@ final class RemoteJobService implements JobService {
 
     private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(10);
 
+    private static final Duration LOOK_AT_LEADER = Duration.ofMillis(200);
+
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
     private final Predicate<String> catalogIds;
@@ -243,7 +245,23 @@ final class RemoteJobService implements JobService {
             return CompletableFuture.failedFuture(
                     new UnavailableException("the catalog has no leader; a majority of its members must be up"));
         }
-        return sendTo(to.get(), "the leader", request, wait, decoder);
+        CompletableFuture<T> reply = sendTo(to.get(), "the leader", request, wait, decoder);
+        failOnceReplaced(to.get(), reply);
+        return reply;
+    }
+
+    /** A leader that stands still keeps its links open, so its callers would wait seconds longer than the election takes. */
+    private void failOnceReplaced(Peer asked, CompletableFuture<?> reply) {
+        ThreadPools.delaying(LOOK_AT_LEADER).execute(() -> {
+            if (reply.isDone()) {
+                return;
+            }
+            if (leader.get().filter(now -> !now.name().equals(asked.name())).isPresent()) {
+                reply.completeExceptionally(new UnavailableException("the leader has changed"));
+            } else {
+                failOnceReplaced(asked, reply);
+            }
+        });
     }
 
     private <T> CompletableFuture<T> sendTo(

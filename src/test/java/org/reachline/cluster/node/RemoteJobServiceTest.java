@@ -1,12 +1,15 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -47,5 +50,22 @@ class RemoteJobServiceTest {
                     .allMatch(result -> result.join().size() == 1 << 20);
         }
         assertThat(most).hasValueLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void aCallToALeaderThatStandsStillEndsOnceAnotherLeads() {
+        AtomicReference<String> leader = new AtomicReference<>("paused");
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            network.join("paused").serve(Topic.SCHEDULE, _ -> new CompletableFuture<>());
+            JobService jobs = new RemoteJobService(
+                    network.join("member"),
+                    () -> Optional.of(MemoryNetwork.peer(leader.get())),
+                    String::isEmpty,
+                    List::of);
+            CompletableFuture<?> result = jobs.encodedResult("j", Duration.ofSeconds(4));
+            leader.set("elected");
+
+            assertThatThrownBy(result::join).hasRootCauseMessage("the leader has changed");
+        }
     }
 }

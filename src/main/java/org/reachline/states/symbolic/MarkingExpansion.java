@@ -1,11 +1,15 @@
 package org.reachline.states.symbolic;
 
+import static org.reachline.states.clocks.Sets.EMPTY;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
+import org.reachline.states.clocks.WaitEffect;
+import org.reachline.states.symbolic.MovePreimages.Delay;
 
 /** Answers questions about one marking and a set of its clock values at a time. One thread uses it at a time. */
 public final class MarkingExpansion {
@@ -15,6 +19,7 @@ public final class MarkingExpansion {
     private final Predicate<Goal> wanted;
     private final MarkingGoals markingGoals;
     private final StandstillFinder standstills;
+    private final SourceFinder finder;
 
     public MarkingExpansion(SetGraph graph, Predicate<Goal> wanted) {
         this.wanted = wanted;
@@ -23,6 +28,7 @@ public final class MarkingExpansion {
         source = graph.newSources(1);
         moves = graph.newMoves();
         standstills = new StandstillFinder(graph);
+        finder = graph.sets().kind.newSourceFinder();
     }
 
     public MarkingExpansion open(int[] key, int set) {
@@ -58,13 +64,21 @@ public final class MarkingExpansion {
                         subset -> goal.kind() != Goal.Kind.DEADLOCK || graph.anyDeadlock(source, 0, subset));
     }
 
-    /** Returns one of the states that {@link #leadsTo} a target, as some does. Another set of the marking may then be open. */
+    /** Returns one of the states that {@link #leadsTo} a target, as some does. */
     public State predecessorOf(int[] key, State target) {
-        return graph.pick(
-                source,
-                0,
-                source.sets[0],
-                subset -> open(source.markings, subset).leadsTo(key, target));
+        open(source.markings, source.sets[0]);
+        moves.retainTarget(source, key);
+        graph.findImages(source, moves);
+        int before = EMPTY;
+        for (int move = 0; move < moves.size; move++) {
+            int reached = graph.only(moves.images[move], target);
+            if (reached != EMPTY) {
+                int sources = finder.sources(
+                        source.sets[0], source.shape(0), moves.effects[move], reached, Delay.ANY, WaitEffect.ADDS);
+                before = graph.sets().store().union(before, sources);
+            }
+        }
+        return graph.pick(source, 0, before, _ -> true);
     }
 
     /** Gives the successors inside the task, each with a marking of its own. */

@@ -125,7 +125,8 @@ The choice reads only the nets. Of about 60 lines in tenths, all but a furnace h
 Lines in milliseconds have a median timer of 200 or more, even with tolerances of 0.2%. The smallest line of modes stayed below that, so a median window of 50 counts too.
 
 An exact loop cuts zones by its period. With a scan of 10, zones and diagrams took 7 and 7 s, 18 and 16 s, and over 33 and 9 s. With a scan of 100 they were equal. So a period under 25 stays on diagrams.
-Products of two zones, which the prototype showed to be far faster there, are not built.
+Products of two zones, which the prototype showed to be far faster there, are not built. They count a scan of 10 beside strokes of 10 s in 0.15 s, where we do not end. But a check also judges its properties on the same sets,
+and the prototype's steps back took 5 s with strokes of 1 s and over 25 s with 10 s. So they would need a third kind of set, some 900 lines by estimate, for a count that a check with properties could not finish anyway.
 
 At first, an automatic check of a line that takes 8 s was not counted in 60 s. The race between methods compared composition's states with the search's zones, and gave composition the lead.
 Beside zones, composition now shows only its first state, and gets its usual small share.
@@ -144,11 +145,12 @@ would ruin any line with two blinking lamps in a stopped mode. To fall back afte
 
 The two wrong choices are not alike. Where zones were wrong, on three exact scans, they took 2 to 6 times as long. Where diagrams were wrong, they never ended: one exact loop that is never entered
 kept a line of 0.3 s on diagrams, which held 1.4 GB after 9 s. So only the turn to zones is built. `ZoneTrial` searches with zones on a sixteenth of the search's work, for at most about a second, and counts its states.
-Both kinds admit markings in the same order, so more states for less work mean a real lead. Two things were wrong at first:
+Both kinds admit markings in the same order, so more states for less work mean a real lead. Three things were wrong at first:
 
 - The trial went by the work that the search reports. But diagrams may spend minutes and gigabytes on one marking, and report nothing. Silence now counts as work.
   A search that is only held up would then lose to any trial, so zones must also hold 300 states for each unit of work. Lines with windows of a few dozen units reach 30.
 - Composition showed billions of states and starved the search before it could turn. It now shows only its first state beside any long timers. On an exact scan it had taken 19 s of processor time, where diagrams search for 1 s.
+- A watchdog of 2,000,000 units, with no window at all, paid 2 to 6 s for a trial that could not win. Such tasks get none.
 
 ## Properties
 
@@ -157,6 +159,7 @@ Both kinds admit markings in the same order, so more states for less work mean a
 - Bisecting a time asked each marking for the states that last so long, again and again. That was 29% of the medium factory line, and now has a memo.
 - That still took 31% of the line, since each of 13 configurations bisected anew, from 0. Most have the same time as an earlier one, which two tests confirm. All sweeps fell from 46% to 12%, and the check from 68 to 48 s.
 - I guessed that a search for paths suffers from the many pieces of the states that are left. A pass that kept whole zones open, and a growing union of those found, took the same time on two lines, and was dropped.
+- A trace bisected each clock to find each earlier state, by going forwards. One step back from the later state replaces that. With 40 traces of 1,300 steps, it fell from 21% to 15% of the check.
 - A step back compared each zone of the source with each of the target. It now searches the target's tree: a scan of 100 beside two long strokes fell from 46 s to 14 s.
 - The budget of a proof on modules was four times the count of states, which is always the maximum in milliseconds. It now takes a zone for 200 states. It takes a fifth of a line of modes, but a tenth of that budget was no faster there, or on two other lines.
 
@@ -177,10 +180,36 @@ Quiet machine with 32 virtual cores, wall seconds with start-up, `--method zones
 | Transfer line of four stations, 4.9e18 states | | 230 | 20, for 286 of processor time |
 | Modes, medium, 1.1e7 markings | | 670 | 64 on 30 threads, for 1,150 |
 
+### After the second try
+
+The same machine and options, with at most five checks at a time. A range is of three runs.
+
+| Model | Before | After | Target | What limits it |
+|---|---|---|---|---|
+| Factory, small; medium | 9.8; 67 | 5.0–7.3; 42 | 10; 120 | |
+| Transfer line of four stations | | 156 | 230 | |
+| Modes, tiny | 6.2 | 4.2–5.2 | 4 | The compilers take two thirds of its processor time, and search and count a tenth. |
+| Transfer line, count alone | 8.5 | 5.6–7.8 | 6 | Likewise, about half |
+| Press line, count alone | 31.9 | 23–33 | 22 | The prototype takes 23 s here, under load, and took 13 s where the target was set. |
+| PLC line, count alone | Over 100 | 95 | 61 | The prototype takes 77 s here, under load, and took 39 s there. |
+
+Part of the gain on short checks is probably the quieter machine, and part that the start cache now holds the classes of zones and of backward passes. Those two were not measured apart.
+The PLC line gained little from `IdleTurns`, since most of its markings count scans and so have no idle turn. It still expands about ten zones for each that it keeps.
+
+**Threads.** Sixteen gain 6.2 times on the transfer line and 7.5 on the PLC line, against a target of 10. They do no more work than one: 69 against 77 million units on a smaller transfer line.
+The machine itself allows 10.7, since sixteen separate checks of the press line took 34.5 s each, and one alone 23.1 s. The rest, a factor of 1.4 to 1.7, lies in the start, in collections and in waits, which were not measured apart.
+
+**TChecker** is in the manual's table. A new process gains only 1.3 to 5 times where TChecker takes 13 to 20 s. On such a plant the search took 1.0 s of 6.3, and the compilers 4.1.
+It was built with its default, checked zones. The translation knows no `anytime`, no interval on a forced transition and no partial `keep`, so the safety cells and presses are missing.
+
+**The full line of modes was not run.** The question was how many machines count it in 10 minutes. From small to medium, the zones grow 92 times and the time 106 times. In tenths, the next step is as large.
+The medium line took 490 s and 5.4 GB on one thread. Ten nodes on a machine with three times as many busy threads as cores gave the same count in 408 s, through two changes of the leader, for 2,660 s of processor time and 10 GB.
+That includes their warming up and the proofs, and came before owners waited longer. So the full line needs about 15 core-hours alone, 50 to 80 when spread, and 1 TB: 300 to 500 machines of one core. That was more than this test could have.
+
 ## How it was checked
 
 The seeded tests hold zones to the interpreter, forwards and backwards, on several owners, on disk and under simulated faults. The oracle agreed on 1,000 random models, and on 440 with timers up to 2^31.
-The factory's small line gave the same counts on four nodes, one of which was killed. TChecker was not timed again, and no run used separate machines.
+The factory's small line gave the same counts on four nodes, one of which was killed. No run used separate machines.
 
 ## A second look
 

@@ -35,13 +35,14 @@ public enum ClockSetKind {
                 : DIAGRAMS;
     }
 
-    /** Whether zones are worth a trial where they do not seem {@link #suiting}: some timer is long, and they are not known to fill the memory. */
+    /** Whether zones are worth a trial where they do not seem {@link #suiting}: a timer is long beside a window, and they are not known to fill the memory. */
     public static boolean mayGainByZones(Nets nets) {
-        return IntStream.range(0, nets.size())
-                        .mapToObj(nets::get)
-                        .anyMatch(net -> IntStream.range(0, net.placeCount())
-                                .anyMatch(place -> net.stop(place) >= LONG_MEDIAN_TIMER))
-                && !hasLockstepConfiguration(nets);
+        boolean hasLongTimerBesideWindow = IntStream.range(0, nets.size())
+                .mapToObj(nets::get)
+                .anyMatch(net -> windowsOf(net).anyMatch(width -> width > 0)
+                        && IntStream.range(0, net.placeCount())
+                                .anyMatch(place -> net.stop(place) >= LONG_MEDIAN_TIMER));
+        return (hasLongTimerBesideWindow || hasLongTimers(nets)) && !hasLockstepConfiguration(nets);
     }
 
     /** Whether in some configuration exact loops run side by side and no step has a window. Each of its states then takes a zone of its own. */

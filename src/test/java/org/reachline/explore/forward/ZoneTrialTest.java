@@ -75,6 +75,16 @@ final class ZoneTrialTest {
         }
     }
 
+    @Test
+    void aLongTimerWithoutAnyWindowGetsNoTrial() {
+        Task points = Task.of(Models.parse("""
+                module Watch { place running = 1, due  transition end : running[2000000, inf] -> due }
+                configuration Line { instance watch : Watch }"""));
+
+        assertThat(new ClockSetSpace(points).trialOfZones(new byte[0], CheckOptions.DEFAULT, pool))
+                .isEmpty();
+    }
+
     private static CheckOptions optionsOf(Method method) {
         return new CheckOptions(false, method, 0, Long.MAX_VALUE, false, 5_000);
     }

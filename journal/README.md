@@ -22,6 +22,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [A second reading of the proofs](second-reading-of-the-proofs.md)
 - [A third reading of the proofs](third-reading-of-the-proofs.md)
 - [Kept graphs, and stages of a keep group](kept-graphs.md)
+- [Lemmas for clusters of modes](lemmas-for-clusters-of-modes.md)
 - [Finding a line's history](a-lines-history.md)
 - [A store that follows its nodes](a-store-that-follows-its-nodes.md)
 - [Choosing between composition and search](choosing-a-method.md)
@@ -113,6 +114,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [A quicker change of leader, and where a lost node's seconds go](a-quicker-change-of-leader.md)
 - [Mending a search](mending-a-search.md)
 - [Saving a composition](saving-a-composition.md)
+- [One composition on many cores](one-task-on-many-cores.md)
 - [Simulating the search, and keeping checkpoints](simulating-the-search.md)
 - [Separate machines](separate-machines.md)
 

@@ -40,13 +40,15 @@ The first night has 70 full revisions of `modes.py`, seed 51, each checked after
 
 Of r001's gain, 144M is the count, and about 120M the four run-out times that keep their verdicts.
 
-SECOND
+**A second night,** seed 77, was run only afterwards. Its 53 new revisions take 16,791M for 27,207M: **0.62**, which misses the aim of a half. About two in five change every product, and a chain of five has the large diagrams described below.
+That run already has all mends under "What went wrong" but the last, and it led to two of them. Its worst revision, at 1.31, takes 0.92 with that one too, and the next worst 1.02. So this night is no longer unseen either.
+Processor time fell to 0.55 and 0.58 on the two nights, on a loaded machine. No count, verdict or time differs from the checks without lemmas.
 
 ## What limits it
 
 - **An edit that removes behaviour from every product** costs 0.85 to 1.0 of a cold check. A third of the revisions are such, and they are over half of the work that is left.
 - **Properties of the whole graph** are judged again: 55M on the usual diagrams. With a door that takes exactly 2 units, the diagrams grow, and it is 450M. Ruling out loops without time, and the home states, are most of that. Neither divides by cluster.
-- **Traces.** Reused modes have no history of their count, so a deep trace counts again as far as it needs. Two mistakes with 17 and 25 traces took 0.92 and 0.84 of a cold check, though their counts took a seventh and a half.
+- **Traces.** Reused modes have no history of their count, so a deep trace counts again as far as it needs. Two mistakes with 17 and 25 traces took 0.92 and 0.84 of a cold check, though their counts took a sixth and a half of the usual.
 - **The order is inherited.** The usual order breaks its ties by the canonical numbering, which any edit changes. On the larger diagrams, one such order takes 760M and another 1,000M. A revision that takes lemmas gets its ancestor's luck and not its own.
 
 ## What went wrong on the way
@@ -54,6 +56,7 @@ SECOND
 - The lemmas of `Off` and `Changeover` have three levels. They still counted as an inherited order, which is then challenged by a whole race beside the judging. That made three revisions 1.08 to 1.19 times dearer than cold.
 - That race began at twice the known work, and got a quarter of it: too little to reach even the count. It cost up to 210M and never won. It now begins at eight times.
 - A cluster whose lemma had entries that never came was computed, proved unchanged, and so was not stored. Each descendant then computed it again. It is now stored with its new entries.
+- Narrower windows brought their order even when their moves proved to be gone. The count now starts again in its own order.
 
 ## The tests
 

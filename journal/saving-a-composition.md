@@ -24,6 +24,15 @@ A complete count is loaded as it is, and then only its edges and properties are 
 A safety circuit of 4.8e10 states took 156 s on an overloaded machine, and 117 s from a save after 167 million units. Its 13 copies took 3.8 s each with their compression, which has since moved to another thread.
 With all its workers stopped by `TERM` every 45 s, it ended with exact counts after 222 s. Each of the four hand-overs took 3 to 6 s.
 
+## Under machines that are taken away
+
+Three of nine workers were killed and replaced each minute, on a loaded machine. The composition of 3.1e11 states takes 191 s there when calm.
+With victims drawn at random, it happened never to be hit, and took 192 s. That shows nothing. When its own worker was among the victims **every** minute, it had not ended after 7 minutes.
+Each life had about 46 processor seconds, and going over the saved set again seems to take most of that. So saving does not bring a lone composition to 1.5 times its calm time.
+[Further compositions](one-task-on-many-cores.md) on other machines should hide most losses, but the machine was too loaded to measure that.
+
+The philosophers below now take 5 s.
+
 ## What it does not save
 
 A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing.

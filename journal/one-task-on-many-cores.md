@@ -1,0 +1,67 @@
+# One composition on many cores
+
+## The problem
+
+A night lasts as long as its slowest composition, which has one core, while all others idle. Experiments before this work had ruled out a count that is sliced over machines: 64 of them gave 2.3 times for 13 times the work.
+What is left is a better order, other ways to count side by side, and properties side by side.
+
+A model wrote and measured all of this, on a machine with more work than cores. Each figure is one run. Trust the work, in millions (M) of the meter's units, more than the seconds.
+
+## The hub on top, and the clocks last
+
+Turning a lifted order upside down put the free-running clocks on top, so the best order of a safety circuit was no candidate. It is now tried after 24M, with 1M for each side.
+
+| Whole command, one thread | Release 0.6.0, measured earlier | Now | Aim |
+|---|---|---|---|
+| A safety circuit of 4.8e10 states | 85 to 105 s | 39 s | 55 s |
+| One with eight modes and six properties | 110 s | 65 s | 65 s |
+| One of 8.0e10 states | 351 s | 219 s | 210 s |
+| The generated circuit of 1e9 states, with earlier trials | 2,102 polls | 1,296 polls | |
+
+Every other long count pays 3M for the trial.
+
+## Plain nets
+
+A thousand philosophers were counted in a second, and then no search found their deadlock. `GreedyWalk` does: over 60 s became 5.4 s.
+A line of a thousand buffers spent its time in `PlaceConcurrency`, whose sweeps now follow the flow of tokens: over 60 s became 4.9 s.
+
+## Other ways to count
+
+After 10 s, up to three idle cores count in other ways. The first to finish stores the count, and the others start again from that.
+
+| Until states and edges are known | Usual | Lifted, clocks last | Whole sets | Both |
+|---|---|---|---|---|
+| The circuit of 4.8e10 states | 1,051M, 43 s | 1,043M, 42 s | 694M, 33 s | 689M, 32 s |
+| One of 3.1e11 | 4,563M, 158 s | 2,308M, 74 s | Not run | 1,577M, 70 s |
+
+None of them can be the default. In the earlier experiments, whole sets took 125M for 55M on a pallet loop, and with the clocks last one circuit ran out of memory.
+The winning way is not remembered for the next revision. Only this is: that the usual order has stood its trials on a line of several products, which [spares them](lemmas-for-clusters-of-modes.md).
+
+## Properties side by side
+
+The count is stored as [lemmas](lemmas-for-clusters-of-modes.md) before any property is judged, and a note says so. A further composition is an ordinary one that finds every cluster unchanged, so there is no second way to load a count.
+Without the note it counts by itself, so its loss or the store's costs only time.
+
+Eight compositions ran in one process, in step by their work:
+
+| A line of 40 modes with two failing properties | From the count to all verdicts | To the end, with traces |
+|---|---|---|
+| One composition | 573M | 789M |
+| Eight | 267M | 531M |
+
+Each needs 35M to load, and 65M to rule out loops without time. The dearest property then takes 135M, and one trace 160M. So the gain is 2.1 times for the verdicts, and 1.24 for the whole check of 1,320M.
+
+On nine node processes with a load of 60 on 32 cores, three slow revisions took 50, 73 and 100 s, far from the hoped-for 17, 42 and 60. The processes had about two thirds of a core each. That run showed three mistakes of mine, and was not repeated after their mends:
+
+- A refuted property is not *settled* until it has its trace, so every composition judged all refuted ones again. They are the dearest.
+- Each composition sorted its share by cost, so all of them began with the same kind.
+- One lost node ended all further compositions of the task, and so did a first composition that stalled. That is when they are worth most.
+
+A fourth revision had the right counts although two busy nodes were killed while it was judged.
+
+## What is left
+
+- On one machine, the proofs and walks took all idle threads in the one run that I made, so no further composition started.
+- An explored task's properties are still judged only by the owners of its states.
+- `changeover_7` is sometimes slow, in release 0.6.0 too: 16 to 19 processor seconds for 10. In a cold process its composition has not counted after 1.2 s, so it is given up, and the search answers.
+  When it is not given up, `changeover_7` and `changeover_8` take 12 to 15% more than in 0.6.0. The lemmas' keys are 2% of the samples. I did not find the rest.

@@ -63,6 +63,8 @@ Export still walks the graph. No method stores edges, so it would have to find a
 
 ## Stages
 
+[Lemmas](lemmas-for-clusters-of-modes.md) have since replaced these.
+
 Cutting a group into tasks would need every engine to start from a set of states and to hand one on. Composition instead stores each strongly connected
 set of configurations under the canonical form of all that is upstream. The order of levels depends on the whole task, so the stored order is imposed.
 Outgoing switches were in the key at first, so that adding one missed: 1.2 times a cold check, and 0.8 without them.

@@ -44,9 +44,12 @@ Of r001's gain, 144M is the count, and about 120M the four run-out times that ke
 That run already has all mends under "What went wrong" but the last, and it led to two of them. Its worst revision, at 1.31, takes 0.92 with that one too, and the next worst 1.02. So this night is no longer unseen either.
 Processor time fell to 0.55 and 0.58 on the two nights, on a loaded machine. No count, verdict or time differs from the checks without lemmas.
 
+**Against release 0.6.0,** with the whole command: a base and 20 revisions of seed 91, with their renamings, submitted together on two threads. They took **272 processor seconds for 403**, with equal answers, in one run of each.
+That more than wins back the tenth which 0.6.0 had added. It gains less with many threads, since revisions that start together have no lemmas from each other. That was not measured.
+
 ## What limits it
 
-- **An edit that removes behaviour from every product** costs 0.85 to 1.0 of a cold check. A third of the revisions are such, and they are over half of the work that is left.
+- **An edit that removes behaviour from every product** costs 0.85 to 1.0 of a cold check. A quarter of the first night is such, and that is over two fifths of the work that is left.
 - **Properties of the whole graph** are judged again: 55M on the usual diagrams. With a door that takes exactly 2 units, the diagrams grow, and it is 450M. Ruling out loops without time, and the home states, are most of that. Neither divides by cluster.
 - **Traces.** Reused modes have no history of their count, so a deep trace counts again as far as it needs. Two mistakes with 17 and 25 traces took 0.92 and 0.84 of a cold check, though their counts took a sixth and a half of the usual.
 - **The order is inherited.** The usual order breaks its ties by the canonical numbering, which any edit changes. On the larger diagrams, one such order takes 760M and another 1,000M. A revision that takes lemmas gets its ancestor's luck and not its own.

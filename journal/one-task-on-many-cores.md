@@ -34,6 +34,8 @@ After 10 s, up to three idle cores count in other ways. The first to finish stor
 | The circuit of 4.8e10 states | 1,051M, 43 s | 1,043M, 42 s | 694M, 33 s | 689M, 32 s |
 | One of 3.1e11 | 4,563M, 158 s | 2,308M, 74 s | Not run | 1,577M, 70 s |
 
+On twelve node processes, the last of these ways answered the larger circuit after 60 processor seconds of its own.
+
 None of them can be the default. In the earlier experiments, whole sets took 125M for 55M on a pallet loop, and with the clocks last one circuit ran out of memory.
 The winning way is not remembered for the next revision. Only this is: that the usual order has stood its trials on a line of several products, which [spares them](lemmas-for-clusters-of-modes.md).
 

@@ -189,18 +189,21 @@ The same machine and options, with at most five checks at a time. A range is of 
 | Factory, small; medium | 9.8; 67 | 5.0–7.3; 42 | 10; 120 | |
 | Transfer line of four stations | | 156 | 230 | |
 | Modes, tiny | 6.2 | 4.2–5.2 | 4 | The compilers take two thirds of its processor time, and search and count a tenth. |
-| Transfer line, count alone | 8.5 | 5.6–7.8 | 6 | Likewise, about half |
+| Transfer line, count alone | 8.5 | 5.6–7.8 | 6 | Probably the same: its processor time is twice the wall time. |
 | Press line, count alone | 31.9 | 23–33 | 22 | The prototype takes 23 s here, under load, and took 13 s where the target was set. |
 | PLC line, count alone | Over 100 | 95 | 61 | The prototype takes 77 s here, under load, and took 39 s there. |
 
 Part of the gain on short checks is probably the quieter machine, and part that the start cache now holds the classes of zones and of backward passes. Those two were not measured apart.
-The PLC line gained little from `IdleTurns`, since most of its markings count scans and so have no idle turn. It still expands about ten zones for each that it keeps.
+The PLC line gained little from `IdleTurns`, probably since most of its markings count scans and so have no idle turn. It still expands about ten zones for each that it keeps.
+
+One small model ends on neither kind: two free cycles of about 40 units beside two ovens of 6,000 and 9,000. It has only a few thousand zones, but each cycle widens them a little, and nearly every offer is news.
+Ten times the cuts, idle turns, and dropping each zone that its neighbours cover all left it unfinished after 20 s.
 
 **Threads.** Sixteen gain 6.2 times on the transfer line and 7.5 on the PLC line, against a target of 10. They do no more work than one: 69 against 77 million units on a smaller transfer line.
 The machine itself allows 10.7, since sixteen separate checks of the press line took 34.5 s each, and one alone 23.1 s. The rest, a factor of 1.4 to 1.7, lies in the start, in collections and in waits, which were not measured apart.
 
 **TChecker** is in the manual's table. A new process gains only 1.3 to 5 times where TChecker takes 13 to 20 s. On such a plant the search took 1.0 s of 6.3, and the compilers 4.1.
-It was built with its default, checked zones. The translation knows no `anytime`, no interval on a forced transition and no partial `keep`, so the safety cells and presses are missing.
+It was built with its default, checked zones. The translation knows no `anytime`, no interval on a forced transition and not every `keep`, so the safety cells and presses are missing.
 
 **The full line of modes was not run.** The question was how many machines count it in 10 minutes. From small to medium, the zones grow 92 times and the time 106 times. In tenths, the next step is as large.
 The medium line took 490 s and 5.4 GB on one thread. Ten nodes on a machine with three times as many busy threads as cores gave the same count in 408 s, through two changes of the leader, for 2,660 s of processor time and 10 GB.

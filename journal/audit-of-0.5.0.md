@@ -7,7 +7,7 @@ This entry lists the promises, how each is judged, the choices behind the extend
 
 Names in capitals are the rules of `Breach.Promise`. "Not judged" means by this audit. The tests named there are the product's authors' own, and the auditor did not run them.
 
-### The brief, and the numbered promises of the manual
+### The requirements, and the numbered promises of the manual
 
 | Promise | How it is judged |
 |---|---|

@@ -46,7 +46,7 @@ comparisons, properties, a query and kept graphs. I stopped the nodes, took a ba
 
 My first script called three of the upgrades wrong, since the running job was "undecided, by an earlier release". The logs showed that the old nodes had finished it while `cluster down` was starting. The script now signals them itself.
 
-### Six cases that had not been run this round
+### Six cases that had not been run for this release
 
 | Case | Outcome |
 |---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 Two bugs had been argued to have no fix: the stall when one of three members is dead and another restarts (KH1), and the only member that starts on an older disk and denies results (KL1).
-Both arguments assume that a new process can read nothing but its data folder. The lead, a model, saw that most restarts leave the machine up, and that its memory does not go back with a disk.
+Both arguments assume that a new process can read nothing but its data folder. Another model saw that most restarts leave the machine up, and that its memory does not go back with a disk.
 
 ## The note
 

@@ -23,7 +23,7 @@ about 20 MB for each second of that.
 ## The law
 
 n owners are n / (f (1 + w (n - 1))) times as fast as one. The work factor f rises from 1 to 1.75. The waiting for each peer, w, is
-what the owners' [time account](../src/main/java/org/reachline/task/OwnerTime.java) shows, so each run has its own. Until a run is spread, w follows from
+what the owners' [time account](../src/main/java/org/reachline/model/task/OwnerTime.java) shows, so each run has its own. Until a run is spread, w follows from
 its width. For the pallet loop, w = 0.1 gives 2.8 on 8 and 3.8 on 16, against 2.3 and 3.6. It promises 5.0 on 64, which machines deny, so a group ends
 where its owners wait three times as long as they work.
 

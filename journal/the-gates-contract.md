@@ -6,7 +6,7 @@ A tester, a model, had it stop 11 of 34 clean revisions of a factory line. With 
 The question that it asked has no answer. "Might a fault appear if the model behaved otherwise?" is true of every mended fault. In the test of the hidden jam, the revision that had to pass and
 the one that had to be stopped have the same graph of 7 states.
 
-**Decision.** The texts say only what is *asked*. All else is a fact about the reachable states of the two models. [The manual](../docs/commands.md#comparing-with-an-old-model) has the five sentences.
+**Decision.** The texts say only what is *asked*. All else is a fact about the reachable states of the two models. [The manual](../docs/comparing.md) has the five sentences.
 `Escapes`, `Influences`, `Wiring`, `ClaimCones`, `AssumptionReach`, `WaitRoutes`, `ModeReadings` and `UrgencyTrial` are gone: 1,210 lines. The package is only about 470 lines smaller, since the facts and `--accept` came.
 `LiveSteps` stays, because the transitions of an instance are what `live` of it means.
 

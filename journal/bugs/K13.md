@@ -1,6 +1,6 @@
 # K13: a process may pass its stated bound on memory
 
-Case `K13`. A model found it in the project's journal ([one-memory-budget](one-memory-budget.md)). It was never shown, and nothing was changed.
+Case `K13`. A model found it in the project's journal ([one-memory-budget](../one-memory-budget.md)). It was never shown, and nothing was changed.
 
 - **How it showed:** It did not, in four tries.
 - **Cause, by reading:** `MemoryPool` looks at the heap's size only when it is asked for memory. Between two requests, garbage can grow the heap beside the tables off it.

@@ -1,6 +1,6 @@
 # K18: owners stopped in different rounds after a wait had run out
 
-- **Found by:** an earlier session, a model, in the simulation. It showed again when the fix of disk-checkpoint-on-one-node moved the simulation's
+- **Found by:** a model, in the simulation. It showed again when the fix of disk-checkpoint-on-one-node moved the simulation's
   random draws, and seed 46 of `HoldingTest` met it.
 - **How it showed:** Two owners waited 5 s a hop in a round that the third never began.
 - **Cause:** An owner whose wait runs out lacks the late owner's count of holds, and so begins a round before which the other holds.

@@ -10,4 +10,4 @@ Case `admin-restore-crash-serves-half-catalog`, found by a tester that is a mode
 
 **Test.** `OlderMembersTest.aMemberThatIsCatchingUpCallsInNoFormerMembers`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

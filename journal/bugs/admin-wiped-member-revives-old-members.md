@@ -10,4 +10,4 @@ Case `admin-wiped-member-revives-old-members`, found by a tester that is a model
 
 **Test.** `OlderMembersTest.aMemberThatIsCatchingUpCallsInNoFormerMembers`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

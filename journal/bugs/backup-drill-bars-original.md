@@ -1,6 +1,6 @@
 # A backup that was tried in a second folder barred the original
 
-Case `public-up-calls-dead-copy-ready` broke in its set-up when the lead, a model, ran all cases. No release has it.
+Case `public-up-calls-dead-copy-ready` broke in its set-up when a model ran all cases. No release has it.
 
 - **How it showed:** A backup ran in another folder while the cluster was down. The original then waited for `catalog recover`.
 - **Cause:** Both had one [note in memory](../notes-in-memory.md), so the original looked like an older disk.

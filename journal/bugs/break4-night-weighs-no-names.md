@@ -10,6 +10,6 @@ Case `break4-night-weighs-no-names`, found by a tester that is a model.
   In 208 MB, where one such model only just fits, later models failed now and then even alone. A heap dump showed no earlier model that was still held.
 - **Still open:** On a heavily loaded machine the case still showed in two of three runs, with 3 and 1 models lost. By hand, six runs of its night lost none, five of them cut short.
   The cause is not known. Perhaps the job that has just ended is still held when the next one starts.
-  The lead tried to let go of the first job sooner. Under less load the case passed six times with that and four times without, so it was left out.
+  We tried to let go of the first job sooner. Under less load the case passed six times with that and four times without, so it was left out.
   Three later nights of ten such models, in 128 to 200 MB, lost none. A test in `SecondTryTest` is expected to fail: it shows the symptom, with a full heap that is only feigned.
 - **Cost:** No other model is checked during a second try. One that does not fit even alone fails twice.

@@ -1,6 +1,6 @@
 # After the upgrade, `result` reports a complete result as failed
 
-Case `face-upgrade-turns-result-failed`. Found by a tester that is a model. It came with this round's stricter reader.
+Case `face-upgrade-turns-result-failed`. Found by a tester that is a model. It came with the stricter reader.
 
 - **How it showed:** A job of 22f48e5 had a deadlock, in a model that is now refused. `result` said `failed`, with no counts and no traces.
 - **Cause:** The reports read the model again to tell the steps. Any failure there replaced the whole result.

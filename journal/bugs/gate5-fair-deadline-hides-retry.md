@@ -1,6 +1,6 @@
 # A later deadline of a fair step hid an endless retry
 
-A model noted the lead, and another reproduced it.
+A model noted the suspicion, and another reproduced it.
 
 - **How it showed:** A wider lft let a `slip` win a race that it had always lost. The old `fair` line ruled the retry out, and the gate passed.
 - **Cause:** The lft of a `fair` transition was left out of the digest of a claim's cone.

@@ -1,6 +1,6 @@
 # The gate was unsure of most edits of a line with modes
 
-Found by the lead, a model, on a generated night. No release has it.
+Found by a model, on a generated night. No release has it.
 
 - **How it showed:** `--against --new-only` passed 9 of 100 revisions, where 0.5.0 passed 65.
 - **Cause:** `Escapes` blamed every edit that can influence an old urgent switch between modes that ask different things.

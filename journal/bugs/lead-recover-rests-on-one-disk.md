@@ -10,4 +10,4 @@ Refusing and naming the folder was the first plan, but would have left the opera
 
 **Test.** `SupersededCopyTest.aRecoveryWhoseSourceIsLostAtOnceCanBeRunAgain`, for a node among the successors and one that is not.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

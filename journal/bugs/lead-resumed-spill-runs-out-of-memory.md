@@ -1,6 +1,6 @@
 # A search on disk could run out of memory as it resumed
 
-Found by the session's lead, which is a model: in a run of the case `history-restore-spins-forever`, one job in six failed with `out of memory: the limit of 14 MiB is reached` after its third kill.
+Found by a model: in a run of the case `history-restore-spins-forever`, one job in six failed with `out of memory: the limit of 14 MiB is reached` after its third kill.
 That run's logs were gone. With `MEMORY=9m` the case's first job failed with the same message, and a build with more logging showed the cause below.
 
 **Cause.** A resumed search sorts its whole checkpoint through the tables of one slice, which keep the sets of all that they pass on. When they got large the slice was split, though it held little itself.

@@ -14,4 +14,4 @@ n3 start first. On 22f48e5, as separate processes, they denied 5 of 5 results, a
 
 **Test.** `OlderMembersTest.twoReplacedMembersAndAnEmptyDiskDoNotTakeOver`. The run on processes now loses nothing.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

@@ -10,4 +10,4 @@ Case `operator-K7-backup-into-two`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.theOnlyMembersBackupGivesWayToASecondMember`; what is left, `UnavoidableLossTest.anOlderDiskWithItsOwnFileLosesNothingWhileTheOthersAreDown`, expected to fail.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

@@ -10,4 +10,4 @@ Case `operator-K7-form-after-lost-disk`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.theOnlyMembersBackupGivesWayToASecondMember`, formed again.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

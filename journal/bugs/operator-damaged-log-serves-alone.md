@@ -10,4 +10,4 @@ Case `operator-damaged-log-serves-alone`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.aLogThatIsCutBeforeTheOthersJoinedWaitsForThem`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

@@ -10,4 +10,4 @@ Case `operator-killed-while-catching-up`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.theFirstMemberDoesNotLeadOnTheStartOfTheLog`, with and without a restart. The case's `run` times its kill by the `group` file going back, which no longer happens, so it now passes without a kill in the middle. The test stops the transfer by the log's length instead, and a copy of `run` that does so killed n1 three times in the middle and lost nothing.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

@@ -10,4 +10,4 @@ Case `operator-member-with-old-file-never-counts`, found by a tester that is a m
 
 **Test.** `OlderMembersTest.aMemberThatMissedTwoReplacementsNeedsNoNewConnectionFile`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

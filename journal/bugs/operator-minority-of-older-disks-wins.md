@@ -10,4 +10,4 @@ Case `operator-minority-of-older-disks-wins`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.olderDisksWaitForTheMembersOfTheConnectionFile` and `olderDisksThatHaveElectedALeaderGiveWay`, with 2.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

@@ -10,7 +10,7 @@ Case `operator-recover-keeps-older-copy`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.anOlderDiskStopsServingForGoodAndIsNotRecoveredFrom`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).
 
 **A second cause.** The case showed once more on an overloaded machine. The command took n2 for gone, most likely since it had not answered one look within 3 s. `recover` now looks four times unless it finds a
 leader, and goes by the look that most nodes answered. That costs 0.6 s, or 10 s if a machine is unreachable. Test: `RepeatedChangeTest.aRecoveryDoesNotPassOverAMemberThatMissesOneLook`.

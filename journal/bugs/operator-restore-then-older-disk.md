@@ -10,4 +10,4 @@ Case `operator-restore-then-older-disk`, found by a tester that is a model.
 
 **Test.** `RestoredCatalogTest`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

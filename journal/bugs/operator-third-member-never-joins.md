@@ -10,4 +10,4 @@ Case `operator-third-member-never-joins`, found by a tester that is a model.
 
 **Test.** `OlderMembersTest.aThirdMemberTakesALogThatStartsWithOne`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

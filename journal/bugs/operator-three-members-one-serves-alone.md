@@ -10,4 +10,4 @@ Case `operator-three-members-one-serves-alone`, found by a tester that is a mode
 
 **Test.** `OlderMembersTest.olderDisksWaitForTheMembersOfTheConnectionFile` and `olderDisksThatHaveElectedALeaderGiveWay`, with 1.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

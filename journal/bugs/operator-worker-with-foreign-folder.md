@@ -10,4 +10,4 @@ Case `operator-worker-with-foreign-folder`, found by a tester that is a model.
 
 **Test.** `ForeignCopyTest`, `StoredRosterTest`, `SupersededCopyTest.noneIsDeletedBeforeTheMemberHasCaughtUp`.
 
-The rules and their costs are in [old-members.md](old-members.md).
+The rules and their costs are in [old-members.md](../old-members.md).

@@ -1,6 +1,6 @@
 # A sound checkpoint was given up if its holders were silent for long
 
-A known issue, from the comparison of the manual with the brief (X7), by a model.
+A known issue, from the comparison of the manual with the requirements (X7), by a model.
 
 - **How it showed:** After 30 s to 2 minutes the search began anew, and its next checkpoints deleted the sound one.
 - **Cause:** Silent holders cannot be told from destroyed ones, and were taken for those.

@@ -13,4 +13,4 @@ all the paths that took the room. The same holds for the traces of properties.
 **Tests.** `GraphReuseTest.aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering` and `aPathThatGaveWayIsSoughtAgainOnlyOnceItsRivalIsGone`. The second replaces
 the `TOO_LONG` row of `pathsThatTheKeptSearchLackedAreSoughtInEveryWay`, which demanded the bug. `LateTracingTest` and `SmallLimitsTest` expect the new mark.
 
-**Cost.** One more value in stored outcomes, under the keys that this round has raised already. An edit that removes a rival of a path that is too long computes the task once more.
+**Cost.** One more value in stored outcomes, under the keys that this release has raised already. An edit that removes a rival of a path that is too long computes the task once more.

@@ -22,4 +22,4 @@ The leader ends a job that is past its time limit and gets no driver within 1.5 
 **Replaced tests.** Two tests of `CrashingNodesTest` had a task or a job end its nodes by `kill()`, which is just what an operator's kill looks like. They use `breakDown()` now, and the silent form is expected to fail:
 see `bugs/task-takes-the-majority.md`.
 
-**Cost.** After silent losses on two machines, with only members left and none to spare, work waits for 30 s. A stopping node waits up to 0.3 s for its farewell to leave. `Packet` and `Vitals` have changed, under the protocol version of this round.
+**Cost.** After silent losses on two machines, with only members left and none to spare, work waits for 30 s. A stopping node waits up to 0.3 s for its farewell to leave. `Packet` and `Vitals` have changed, under the protocol version of this release.

@@ -1,6 +1,6 @@
 # An event with many receivers ended nodes
 
-**Found by** a fixer, and confirmed by the session's lead. Both are models.
+**Found by** a model, and confirmed by another.
 
 **How it showed.** One sender and 28 receivers, each with a choice of two transitions: 2 states, and 2^28 edges from one. On three
 nodes with `--memory 256m`, `check --no-reuse` filled the Java heap and ended two nodes, and with them the catalog.

@@ -54,8 +54,8 @@ class ExamplesTest {
 
     /** In a transcript, "..." stands for any output. */
     @ParameterizedTest
-    @ValueSource(strings = {"tutorial.md", "iec61499.md"})
-    void theTutorialsCommandsPrintWhatItShows(String page) throws IOException {
+    @ValueSource(strings = {"../README.md", "tutorial.md", "debugging.md", "iec61499.md"})
+    void theManualsCommandsPrintWhatItShows(String page) throws IOException {
         List<String> transcripts =
                 Splitter.on("$ ./reachline ").omitEmptyStrings().splitToList(String.join("", blocks(page, "console")));
         assertThat(transcripts).isNotEmpty();

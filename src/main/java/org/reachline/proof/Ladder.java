@@ -104,11 +104,15 @@ public final class Ladder implements Decider {
                     .values());
         }
 
+        /** Invariants come first, since they are lemmas for the rest. In the middle passes, a hard one must not hold that up. */
         void pass(Effort effort) {
-            doAll(IntStream.range(0, clusters.size())
-                    .<Runnable>mapToObj(index -> () -> proveLemmas(index, effort))
-                    .toList());
-            safety.postUnenteredModes();
+            List<Runnable> invariants = new ArrayList<>();
+            IntStream.range(0, clusters.size()).forEach(index -> invariants.add(() -> proveLemmas(index, effort)));
+            if (!effort.hasLemmas() || effort == Effort.ALL) {
+                doAll(invariants);
+                safety.postUnenteredModes();
+                clusters.forEach(ModeCluster::reviewProgress);
+            }
             List<Runnable> work = new ArrayList<>();
             Supplier<ModeCluster> union = Suppliers.memoize(() -> ModeCluster.unionOf(clusters));
             for (WaitFamily family : WaitFamily.allOpen(board)) {
@@ -119,10 +123,17 @@ public final class Ladder implements Decider {
             do {
                 known = winningEntries();
                 Map<PathGoal, BitSet> goals = known;
-                clusters.forEach(cluster -> work.add(new PathProofs(cluster, goals, time, effort)::prove));
+                List<PathProofs> paths = clusters.stream()
+                        .map(cluster -> new PathProofs(cluster, goals, time, effort))
+                        .toList();
+                paths.forEach(own -> work.add(own::proveTogether));
                 doAll(work);
-                work.clear();
+                paths.forEach(own -> work.addAll(own.provingApart()));
+                work.addAll(invariants);
+                invariants.clear();
+                doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
+            safety.postUnenteredModes();
         }
 
         private void proveLemmas(int index, Effort effort) {
@@ -138,11 +149,12 @@ public final class Ladder implements Decider {
             return entries;
         }
 
-        private void doAll(List<Runnable> work) {
+        /** Empties the list. */
+ private void doAll(List<Runnable> work) {
             var _ = resources.map(work, piece -> {
                 piece.run();
-                return true;
-            });
+                return true; });
+ work.clear();
         }
     }
 }

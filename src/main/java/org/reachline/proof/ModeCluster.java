@@ -1,7 +1,6 @@
 package org.reachline.proof;
 
 import com.google.common.base.Suppliers;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -57,9 +56,10 @@ final class ModeCluster {
     private final Board board;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final Reads faults;
-    private final Map<List<?>, Supplier<ProgressProofs>> progressProofs = new ConcurrentHashMap<>();
-    private final Map<Lemmas, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
-    private final List<Excess> excesses = new CopyOnWriteArrayList<>();
+    private final Map<Optional<ProgressProofs.AllPaths>, Supplier<ProgressProofs>> progressProofs = new ConcurrentHashMap<>();
+    private final Map<Fairness, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
+    private Lemmas reviewed = Lemmas.NONE;
+ private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
     /** The urgent switches that may be taken again and again in one instant. */
     private final Supplier<Set<LineSwitch>> loopingSwitches = Suppliers.memoize(this::findLoopingSwitches);
@@ -117,9 +117,9 @@ final class ModeCluster {
         return rung.stations().equals(graph.stations);
     }
 
-    /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice gets hulls only if it is too large without. */
+    /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice with a small budget gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
-        boolean isSliceOfHulls = rung.mostZones() == 1 && !isWholeLine(rung);
+        boolean isSliceOfHulls = rung.mostZones() == 1 && rung.mostWork() <= Effort.SLICES.sliceWork;
         return !isTooLarge(kind, rung) && (!isSliceOfHulls || isTooLarge(kind, rung.withZones(CoverQuery.MANY_ZONES)));
     }
 
@@ -169,11 +169,20 @@ final class ModeCluster {
                 .toList();
     }
 
-    /** Proves when inputs come, once for each kind of paths and each state of the {@link #lemmas}. */
+    /** Has progress proved anew if there are new lemmas. Nothing else uses the cluster meanwhile. */
+    void reviewProgress() {
+        if (!lemmas.equals(reviewed)) {
+            progressProofs.clear();
+            runOutProofs.clear();
+            reviewed = lemmas;
+        }
+    }
+
+    /** Proves what comes on some path or on all, once for each kind of paths. */
     ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time) {
         return progressProofs
                 .computeIfAbsent(
-                        Arrays.asList(paths, lemmas),
+                        Optional.ofNullable(paths),
                         _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
                 .get();
     }
@@ -186,7 +195,7 @@ final class ModeCluster {
                 .findFirst()
                 .orElse(Fairness.NONE);
         return runOutProofs
-                .computeIfAbsent(lemmas, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declared)))
+                .computeIfAbsent(declared, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declared)))
                 .get();
     }
 

@@ -1,9 +1,10 @@
 package org.reachline.proof;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +22,7 @@ import org.reachline.proof.line.Reads;
 
 /**
  * Proves {@link PathGoal}s in one cluster: each on its own stations, then all together on the line's plain interfaces, and what is left on
- * covers of its own. One thread uses it at a time.
+ * covers of its own. Thread-safe.
  *
  * <p>A step that an interface hides takes two games. The line can force an event into the station, and after it the station can reach the
  * step whatever the line does.
@@ -33,9 +34,9 @@ final class PathProofs {
     /** The goals, each with the entries that were known to win when this pass began. */
     private final Map<PathGoal, BitSet> goals;
 
-    private final Map<Fires, List<Fires>> substitutes = new HashMap<>();
+    private final Map<Fires, Supplier<List<Fires>>> substitutes = new ConcurrentHashMap<>();
     /** The goals for which a real run has been sought that shows them to fail, each with the stations that were exact. */
-    private final Set<List<?>> sought = new HashSet<>();
+    private final Set<List<?>> sought = ConcurrentHashMap.newKeySet();
 
     PathProofs(ModeCluster cluster, Map<PathGoal, BitSet> goals, TimeProofs time, Effort effort) {
         this.cluster = cluster;
@@ -44,24 +45,38 @@ final class PathProofs {
         this.effort = effort;
     }
 
-    void prove() {
-        List<PathGoal> formulas =
-                goals.keySet().stream().filter(PathGoal::hasFormula).toList();
+    /** One search of the line answers all goals. */
+    void proveTogether() {
+        cluster.rungs.lines(new BitSet(), effort).stream()
+                .limit(1)
+                .forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
+    }
+
+    /** Returns pieces of work that can be done at once, for the goals that are still wanted. */
+    List<Runnable> provingApart() {
+        List<PathGoal> formulas = goals.keySet().stream()
+                .filter(goal -> goal.hasFormula() && isWanted(goal))
+                .toList();
         List<PathGoal> builtIn =
-                goals.keySet().stream().filter(goal -> !formulas.contains(goal)).toList();
+                goals.keySet().stream().filter(goal -> !goal.hasFormula()).toList();
         if (effort == Effort.SLICES) {
-            formulas.forEach(goal -> attemptOnOwnRungs(goal, 2));
-            // The line's search answers these too, if it is needed at all.
-            if (formulas.stream().noneMatch(this::isWanted)) {
-                attemptOnEachStation(builtIn);
-            }
-            return;
+            return List.of(() -> {
+                formulas.forEach(goal -> attemptOnOwnRungs(goal, 2));
+                // The line's search answers these too, if it is needed at all.
+                if (formulas.stream().noneMatch(this::isWanted)) {
+                    attemptOnEachStation(builtIn);
+                }
+            });
         }
-        List<Rung> plainLines = cluster.rungs.lines(new BitSet(), effort);
-        plainLines.stream().limit(1).forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
-        attemptOnEachStation(builtIn);
-        formulas.forEach(goal -> attemptOnOwnRungs(goal, Integer.MAX_VALUE));
-        plainLines.stream().skip(1).forEach(line -> attempt(line, builtIn, Reads.NOTHING));
+        List<Runnable> work = new ArrayList<>();
+        formulas.forEach(goal -> work.add(() -> attemptOnOwnRungs(goal, Integer.MAX_VALUE)));
+        work.add(() -> {
+            attemptOnEachStation(builtIn);
+            cluster.rungs.lines(new BitSet(), effort).stream()
+                    .skip(1)
+                    .forEach(line -> attempt(line, builtIn, Reads.NOTHING));
+        });
+        return work;
     }
 
     private void attemptOnOwnRungs(PathGoal goal, int mostRungs) {
@@ -165,13 +180,10 @@ final class PathProofs {
     }
 
     private List<Fires> substitutesFor(Fires steps) {
-        return substitutes.computeIfAbsent(
-                steps,
-                _ -> new Reads(List.of(), List.of(steps))
+        return substitutes.computeIfAbsent(steps, _ -> Suppliers.memoize(() -> new Reads(List.of(), List.of(steps))
                         .stations(cluster.line, cluster.modes).stream()
                                 .boxed()
-                                .flatMap(station -> winningInputs(station, steps).stream())
-                                .toList());
+                                .flatMap(station -> winningInputs(station, steps).stream()).toList())).get();
     }
 
     /** Returns a station's inputs, each in the modes where the station can lead it on to one of some steps. */

@@ -62,8 +62,7 @@ final class Rungs {
                 slice,
                 MANY_ZONES,
                 effort.sliceWork);
-        rungs.add(rung);
-        rungs.add(rung.withZones(1));
+        rungs.addAll(effort.hasLemmas() ? List.of(rung.withZones(1), rung) : List.of(rung, rung.withZones(1)));
     }
 
     /** A station that can have no interface is exact in any case. */

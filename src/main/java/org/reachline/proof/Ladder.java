@@ -104,7 +104,7 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        /** Invariants come first, since they are lemmas for the rest. In the middle passes, a hard one must not hold that up. */
+        /** Invariants come first, since they are lemmas for the rest. In the middle passes, a hard one must not hold that up. The pass with lemmas has no new search of the line to wait for. */
         void pass(Effort effort) {
             List<Runnable> invariants = new ArrayList<>();
             IntStream.range(0, clusters.size()).forEach(index -> invariants.add(() -> proveLemmas(index, effort)));
@@ -127,10 +127,12 @@ public final class Ladder implements Decider {
                         .map(cluster -> new PathProofs(cluster, goals, time, effort))
                         .toList();
                 paths.forEach(own -> work.add(own::proveTogether));
-                doAll(work);
-                paths.forEach(own -> work.addAll(own.provingApart()));
-                work.addAll(invariants);
+                work.addAll(0, invariants);
                 invariants.clear();
+                if (effort != Effort.LEMMAS) {
+                    doAll(work);
+                }
+                paths.forEach(own -> work.addAll(own.provingApart()));
                 doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();

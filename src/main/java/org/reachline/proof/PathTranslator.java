@@ -85,7 +85,9 @@ final class PathTranslator {
     private PathFormula translateAnew(StateFormula formula) {
         return switch (formula) {
             case StateFormula.AllUntil _
-            when formula.equals(ClaimForms.HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath());
+            when formula.equals(ClaimForms.HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath(NONE));
+            case StateFormula.And(List<StateFormula> denials) when isWithoutPathOrEscape(denials) ->
+                new PathFormula.Negation(hasFairPath(factOf(ClaimForms.unreachableIn(denials.getFirst()).orElseThrow().formulas()).surely()));
             case StateFormula.Marking marking -> factOf(marking.formulas());
             case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand));
             case StateFormula.And(List<StateFormula> operands) ->
@@ -98,7 +100,13 @@ final class PathTranslator {
         };
     }
 
-    private PathFormula factOf(List<Formula> byMode) {
+    private static boolean isWithoutPathOrEscape(List<StateFormula> denials) {
+        return denials.size() == 2
+                && ClaimForms.unreachableIn(denials.getFirst()).isPresent()
+                && denials.getLast().equals(ClaimForms.HAS_NO_PATH);
+    }
+
+    private PathFormula.Fact factOf(List<Formula> byMode) {
         Map<Integer, LineCondition> conditions = new HashMap<>();
         cluster.modes.forEach(mode -> conditions.put(mode, cluster.line.condition(mode, byMode.get(mode))));
         return new PathFormula.Fact(
@@ -138,7 +146,7 @@ final class PathTranslator {
                 new PathFormula.All(List.of(new PathFormula.Negation(movesAgain()), new PathFormula.Negation(ends))));
     }
 
-    private PathFormula hasFairPath() {
+    private PathFormula hasFairPath(int escape) {
         Fairness lines = goal.scope.fairness();
         PathFormula.FairSignals shown = FairLines.signalsIn(builder, lines);
         List<Integer> unavoidable = IntStream.range(0, shown.rare().size())
@@ -147,7 +155,7 @@ final class PathTranslator {
                 .toList();
         return shown.fair().size() == lines.fair().size()
                         && shown.rare().size() == lines.rare().size()
-                ? new PathFormula.HasFairPath(shown, unavoidable)
+                ? new PathFormula.HasFairPath(shown, unavoidable, escape)
                 : new PathFormula.Unknown();
     }
 

@@ -13,14 +13,15 @@ import java.util.stream.Stream;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.line.LineCondition;
 
-/** Something that a slice with some station may have to wait for: a step that sends it an input, or else a state of it. Immutable. */
+/** Something that a slice with some station may have to wait for: one of some steps, or else a state of it. Immutable. */
 record ProgressGoal(int station, Fires steps, LineCondition state) {
-    private static final long WORK_PER_SEARCH = 900_000;
+    private static final long WORK_PER_SEARCH = 2_000_000;
+ private static final int MOST_COMPOSITES = 3;
 
     /** A goal with a slice on which it may be shown to come. */
     record Attempt(ProgressGoal goal, Rung slice) {}
 
-    /** Returns the attempts for each input of a cluster's stations, and for each condition that others read of one that counts. */
+    /** Returns the attempts for each input of a cluster's stations, and for what their interfaces cannot promise. */
     static List<Attempt> attemptsIn(ModeCluster cluster) {
         Set<LineCondition.Part> read = new LinkedHashSet<>();
         for (int mode : cluster.modes) {
@@ -39,17 +40,27 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
             for (Fires input : cluster.boundaries.get(station).inputs()) {
                 new ProgressGoal(station, input, LineCondition.constant(false)).addSlicesOfSenders(cluster, attempts);
             }
-            read.stream()
-                    .filter(part -> cluster.graph.counting.get(station)
-                            && part.stations().equals(only(station)))
-                    .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part))
-                    .forEach(goal -> attempts.add(
-                            goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
+            hiddenGoalsOf(station, read, cluster)
+                    .forEach(goal -> attempts.add(goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
         });
         return List.copyOf(attempts);
     }
 
-    /** Each slice has one sender, with what its steps read, or with all that it reads. The sender is exact if it counts or chooses. */
+    /** Returns what a station is sure to do, although its interface cannot show that, since it hides a count or a choice. */
+    private static Stream<ProgressGoal> hiddenGoalsOf(int station, Set<LineCondition.Part> read, ModeCluster cluster) {
+        StationGraph graph = cluster.graph;
+        if (!graph.counting.get(station) && !(graph.choosing.get(station) && graph.composite.get(station))) {
+            return Stream.empty();
+        }
+        return Stream.concat(
+                read.stream()
+                        .filter(part -> graph.counting.get(station) && part.stations().equals(only(station)))
+                        .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part)),
+                cluster.eventsSentBy(station).stream()
+                        .map(event -> new ProgressGoal(station, event, LineCondition.constant(false))));
+    }
+
+    /** Each slice has one sender, with what its steps read, or with all that it reads. */
     private void addSlicesOfSenders(ModeCluster cluster, Set<Attempt> attempts) {
         Map<Integer, BitSet> readBySteps = new TreeMap<>();
         for (int mode : cluster.modes) {
@@ -60,9 +71,11 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
             }
         }
         readBySteps.forEach((sender, read) -> {
-            BitSet exact = StationGraph.both(only(sender), union(cluster.graph.choosing, cluster.graph.counting));
-            Stream.of(read, cluster.graph.withThoseReadBy(only(sender)))
-                    .forEach(slice -> attempts.add(on(cluster, exact, slice)));
+            attempts.add(on(cluster, new BitSet(), read));
+            BitSet wide = cluster.graph.withThoseReadBy(only(sender));
+            if (StationGraph.both(wide, cluster.graph.composite).cardinality() <= MOST_COMPOSITES) {
+                attempts.add(on(cluster, new BitSet(), wide));
+            }
         });
     }
 

@@ -98,13 +98,12 @@ final class SafetyProofs {
         for (Lemmas before = null; !cluster.lemmas.equals(before); ) {
             before = cluster.lemmas;
             byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.slices(home, effort), duties));
-            if (effort.hasLemmas()) {
-                wanted.stream()
+            if (cluster.lemmas.equals(before)) { wanted.stream()
                         .collect(groupingBy(
                                 duty -> duty.subject().reads().stations(line, cluster.modes),
                                 LinkedHashMap::new,
                                 toList()))
-                        .forEach((named, duties) -> climb(cluster, cluster.rungs.slices(named, named, effort), duties));
+                        .forEach((named, duties) -> climb(cluster, cluster.rungs.slices(named, effort), duties));
             }
             if (cluster.lemmas.equals(before)) {
                 climb(

@@ -76,10 +76,10 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
             case Fact(int surely, int maybe) -> new Fact(fact(surely), fact(maybe));
             case Unknown _, FallsDue _, HasEdge _ -> formula;
             case MovesOrEnds(int planned, int endingExits) -> new MovesOrEnds(fact(planned), endingExits);
-            case HasFairPath(FairSignals lines, List<Integer> unavoidable) ->
+            case HasFairPath(FairSignals lines, List<Integer> unavoidable, int escape) ->
                 new HasFairPath(
                         new FairSignals(signalsOf(lines.fair()), signalsOf(lines.rare()), List.of()),
-                        signalsOf(unavoidable));
+                        signalsOf(unavoidable), fact(escape));
             case FollowsFrom(PathFormula sufficient) -> new FollowsFrom(of(sufficient));
             case Negation(PathFormula operand) -> new Negation(of(operand));
             case All(List<PathFormula> operands) ->

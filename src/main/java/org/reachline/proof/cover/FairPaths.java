@@ -16,8 +16,8 @@ import org.reachline.proof.cover.PathFormula.FairSignals;
 final class FairPaths {
     private FairPaths() {}
 
-    /** Returns markings from all of whose real states there is one. The signals are those of all the model's lines. */
-    static BitSet from(Arena arena, FairSignals lines, List<Integer> unavoidable, boolean switching) {
+    /** Returns markings from all of whose real states there is one, or a path to an escape. The signals are those of all the model's lines. */
+    static BitSet from(Arena arena, FairSignals lines, List<Integer> unavoidable, BitSet escapes, boolean switching) {
         CoverGraph graph = arena.graph;
         BitSet doubtful = arena.where(marking -> (!switching && graph.mayBeFrozen(marking))
                 || arena.anyEdge(marking, edge -> isDoubtful(arena, marking, edge, lines, unavoidable)));
@@ -30,9 +30,8 @@ final class FairPaths {
         if (Graphs.hasCycle(urgent)) {
             urgent.nodes().forEach(doubtful::set);
         }
-        return arena.allBut(arena.reaching(
-                doubtful,
-                arena.reached,
+        doubtful.andNot(escapes);
+ return arena.allBut(arena.reaching(doubtful, arena.allBut(escapes),
                 edge -> graph.move(edge).change() == null || graph.move(edge).isUrgentSwitch()));
     }
 

@@ -58,8 +58,9 @@ public sealed interface PathFormula {
      * Some path is left by all the lines of these signals.
      *
      * @param unavoidable the rare ones but those that can always be replaced by a transition that is not rare
+     * @param escape a fact, or {@link CoverQuery#NONE}. A path to a state with it is as good.
      */
-    record HasFairPath(FairSignals fairness, List<Integer> unavoidable) implements PathFormula {}
+    record HasFairPath(FairSignals fairness, List<Integer> unavoidable, int escape) implements PathFormula {}
 
     /** Each wait that begins in the state, or with a step from it, ends. It rests on the same proof. */
     record WaitsEnd(WaitSides sides, FairSignals fairness) implements PathFormula {}

@@ -75,8 +75,8 @@ final class PathJudge {
             case MustReach(PathFormula goal, FairSignals fairness) -> mustReach(goal, fairness);
             case MovesOrEnds ends ->
                 arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
-            case HasFairPath(FairSignals fairness, List<Integer> unavoidable) ->
-                FairPaths.from(arena, withRenamings(fairness), withRenamings(unavoidable), switching);
+            case HasFairPath(FairSignals fairness, List<Integer> unavoidable, int escape) ->
+                FairPaths.from(arena, withRenamings(fairness), withRenamings(unavoidable), withAllRenamingsOf(escape), switching);
             case Settles settles -> settling(settles);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
@@ -154,6 +154,11 @@ final class PathJudge {
                                         && reach.signals().stream().anyMatch(graph.move(edge)::has))));
         goals.or(maybe(reach.goal()));
         return goals;
+    }
+
+    private BitSet withAllRenamingsOf(int fact) {
+        List<Integer> all = new Orbit<>(graph.symmetry, fact, CoverRenaming::fact).members;
+        return arena.where(marking -> fact != CoverQuery.NONE && all.stream().allMatch(own -> graph.holds(own, marking)));
     }
 
     /** More lines only make a fair path harder to show. */

@@ -34,14 +34,19 @@ final class ClaimForms {
         return formula instanceof StateFormula.Not(StateFormula.And(List<StateFormula> denials))
                         && denials.contains(HAS_NO_PATH)
                 ? new StateFormula.Not(new StateFormula.And(denials.stream()
-                        .filter(denial -> denial.equals(HAS_NO_PATH) || denial instanceof StateFormula.Marking || unreachableIn(denial).isPresent())
+                        .filter(denial -> denial.equals(HAS_NO_PATH)
+                                || denial instanceof StateFormula.Marking
+                                || unreachableIn(denial).isPresent())
                         .toList()))
                 : formula;
     }
 
     /** Returns the p of {@code not EF p}, if that is a marking. */
     static Optional<StateFormula.Marking> unreachableIn(StateFormula formula) {
-        return underAlways(formula).map(StateFormula::not).filter(StateFormula.Marking.class::isInstance).map(StateFormula.Marking.class::cast);
+        return underAlways(formula)
+                .map(StateFormula::not)
+                .filter(StateFormula.Marking.class::isInstance)
+                .map(StateFormula.Marking.class::cast);
     }
 
     /** Returns all that some formulas read in some modes. */

@@ -152,11 +152,12 @@ public final class Ladder implements Decider {
         }
 
         /** Empties the list. */
- private void doAll(List<Runnable> work) {
+        private void doAll(List<Runnable> work) {
             var _ = resources.map(work, piece -> {
                 piece.run();
-                return true; });
- work.clear();
+                return true;
+            });
+            work.clear();
         }
     }
 }

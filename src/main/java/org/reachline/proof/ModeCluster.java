@@ -56,10 +56,11 @@ final class ModeCluster {
     private final Board board;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
     private final Reads faults;
-    private final Map<Optional<ProgressProofs.AllPaths>, Supplier<ProgressProofs>> progressProofs = new ConcurrentHashMap<>();
+    private final Map<Optional<ProgressProofs.AllPaths>, Supplier<ProgressProofs>> progressProofs =
+            new ConcurrentHashMap<>();
     private final Map<Fairness, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
     private Lemmas reviewed = Lemmas.NONE;
- private final List<Excess> excesses = new CopyOnWriteArrayList<>();
+    private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
     /** The urgent switches that may be taken again and again in one instant. */
     private final Supplier<Set<LineSwitch>> loopingSwitches = Suppliers.memoize(this::findLoopingSwitches);
@@ -182,8 +183,7 @@ final class ModeCluster {
     ProgressProofs progressProofs(ProgressProofs.@Nullable AllPaths paths, TimeProofs time) {
         return progressProofs
                 .computeIfAbsent(
-                        Optional.ofNullable(paths),
-                        _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
+                        Optional.ofNullable(paths), _ -> Suppliers.memoize(() -> new ProgressProofs(this, time, paths)))
                 .get();
     }
 

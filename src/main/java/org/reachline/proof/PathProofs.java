@@ -1,15 +1,15 @@
 package org.reachline.proof;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverRun;
@@ -180,10 +180,15 @@ final class PathProofs {
     }
 
     private List<Fires> substitutesFor(Fires steps) {
-        return substitutes.computeIfAbsent(steps, _ -> Suppliers.memoize(() -> new Reads(List.of(), List.of(steps))
-                        .stations(cluster.line, cluster.modes).stream()
-                                .boxed()
-                                .flatMap(station -> winningInputs(station, steps).stream()).toList())).get();
+        return substitutes
+                .computeIfAbsent(
+                        steps,
+                        _ -> Suppliers.memoize(() -> new Reads(List.of(), List.of(steps))
+                                .stations(cluster.line, cluster.modes).stream()
+                                        .boxed()
+                                        .flatMap(station -> winningInputs(station, steps).stream())
+                                        .toList()))
+                .get();
     }
 
     /** Returns a station's inputs, each in the modes where the station can lead it on to one of some steps. */

@@ -86,8 +86,12 @@ final class PathTranslator {
         return switch (formula) {
             case StateFormula.AllUntil _
             when formula.equals(ClaimForms.HAS_NO_PATH) -> new PathFormula.Negation(hasFairPath(NONE));
-            case StateFormula.And(List<StateFormula> denials) when isWithoutPathOrEscape(denials) ->
-                new PathFormula.Negation(hasFairPath(factOf(ClaimForms.unreachableIn(denials.getFirst()).orElseThrow().formulas()).surely()));
+            case StateFormula.And(List<StateFormula> denials)
+            when isWithoutPathOrEscape(denials) ->
+                new PathFormula.Negation(hasFairPath(factOf(ClaimForms.unreachableIn(denials.getFirst())
+                                .orElseThrow()
+                                .formulas())
+                        .surely()));
             case StateFormula.Marking marking -> factOf(marking.formulas());
             case StateFormula.Not(StateFormula operand) -> new PathFormula.Negation(translate(operand));
             case StateFormula.And(List<StateFormula> operands) ->

@@ -16,7 +16,7 @@ import org.reachline.proof.line.LineCondition;
 /** Something that a slice with some station may have to wait for: one of some steps, or else a state of it. Immutable. */
 record ProgressGoal(int station, Fires steps, LineCondition state) {
     private static final long WORK_PER_SEARCH = 2_000_000;
- private static final int MOST_COMPOSITES = 3;
+    private static final int MOST_COMPOSITES = 3;
 
     /** A goal with a slice on which it may be shown to come. */
     record Attempt(ProgressGoal goal, Rung slice) {}
@@ -41,7 +41,8 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
                 new ProgressGoal(station, input, LineCondition.constant(false)).addSlicesOfSenders(cluster, attempts);
             }
             hiddenGoalsOf(station, read, cluster)
-                    .forEach(goal -> attempts.add(goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
+                    .forEach(goal -> attempts.add(
+                            goal.on(cluster, only(station), cluster.graph.withThoseReadBy(only(station)))));
         });
         return List.copyOf(attempts);
     }
@@ -54,7 +55,8 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
         }
         return Stream.concat(
                 read.stream()
-                        .filter(part -> graph.counting.get(station) && part.stations().equals(only(station)))
+                        .filter(part ->
+                                graph.counting.get(station) && part.stations().equals(only(station)))
                         .map(part -> new ProgressGoal(station, cluster.line.noTransitions(), part)),
                 cluster.eventsSentBy(station).stream()
                         .map(event -> new ProgressGoal(station, event, LineCondition.constant(false))));

@@ -98,7 +98,8 @@ final class SafetyProofs {
         for (Lemmas before = null; !cluster.lemmas.equals(before); ) {
             before = cluster.lemmas;
             byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.slices(home, effort), duties));
-            if (cluster.lemmas.equals(before)) { wanted.stream()
+            if (cluster.lemmas.equals(before)) {
+                wanted.stream()
                         .collect(groupingBy(
                                 duty -> duty.subject().reads().stations(line, cluster.modes),
                                 LinkedHashMap::new,

@@ -79,7 +79,8 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
             case HasFairPath(FairSignals lines, List<Integer> unavoidable, int escape) ->
                 new HasFairPath(
                         new FairSignals(signalsOf(lines.fair()), signalsOf(lines.rare()), List.of()),
-                        signalsOf(unavoidable), fact(escape));
+                        signalsOf(unavoidable),
+                        fact(escape));
             case FollowsFrom(PathFormula sufficient) -> new FollowsFrom(of(sufficient));
             case Negation(PathFormula operand) -> new Negation(of(operand));
             case All(List<PathFormula> operands) ->

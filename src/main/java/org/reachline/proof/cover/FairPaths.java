@@ -31,7 +31,9 @@ final class FairPaths {
             urgent.nodes().forEach(doubtful::set);
         }
         doubtful.andNot(escapes);
- return arena.allBut(arena.reaching(doubtful, arena.allBut(escapes),
+        return arena.allBut(arena.reaching(
+                doubtful,
+                arena.allBut(escapes),
                 edge -> graph.move(edge).change() == null || graph.move(edge).isUrgentSwitch()));
     }
 

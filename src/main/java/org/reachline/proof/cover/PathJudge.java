@@ -76,7 +76,12 @@ final class PathJudge {
             case MovesOrEnds ends ->
                 arena.where(marking -> !arena.anyEdge(marking, edge -> isPossible(edge) && !movesOrEnds(edge, ends)));
             case HasFairPath(FairSignals fairness, List<Integer> unavoidable, int escape) ->
-                FairPaths.from(arena, withRenamings(fairness), withRenamings(unavoidable), withAllRenamingsOf(escape), switching);
+                FairPaths.from(
+                        arena,
+                        withRenamings(fairness),
+                        withRenamings(unavoidable),
+                        withAllRenamingsOf(escape),
+                        switching);
             case Settles settles -> settling(settles);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
@@ -158,7 +163,8 @@ final class PathJudge {
 
     private BitSet withAllRenamingsOf(int fact) {
         List<Integer> all = new Orbit<>(graph.symmetry, fact, CoverRenaming::fact).members;
-        return arena.where(marking -> fact != CoverQuery.NONE && all.stream().allMatch(own -> graph.holds(own, marking)));
+        return arena.where(
+                marking -> fact != CoverQuery.NONE && all.stream().allMatch(own -> graph.holds(own, marking)));
     }
 
     /** More lines only make a fair path harder to show. */

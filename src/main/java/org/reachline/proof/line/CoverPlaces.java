@@ -114,6 +114,14 @@ final class CoverPlaces {
                         .forEach(observable -> tokens.set(observablePlace(index, observable), 1));
             }
         });
+        // A station that the mode lacks has no tokens. Its observables must say the same as they would of an exact
+        // copy.
+        interfaces.forEach((station, face) -> {
+            if (!own.stations().get(station)) {
+                Logic.values(face.boundary().observables(), own.tokens()).stream()
+                        .forEach(observable -> tokens.set(observablePlace(station, observable), 1));
+            }
+        });
         return tokens;
     }
 

@@ -54,6 +54,11 @@ public final class TraceCheck {
         last = whole.last();
     }
 
+    /** Whether a claim's {@code fair} and {@code rare} lines leave a loop from some state. That is quicker to tell than a whole trace's fault. */
+    public static boolean isFairLoop(Interpreter interpreter, Claim claim, State start, List<Move> loop) {
+        return !claim.scope().hasFairness() || new TraceStates(interpreter, start, loop, 0, true).isFair(claim.scope());
+    }
+
     /** Returns why the trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}, and in half of the heap. */
     public @Nullable String fault(long work) {
         State end = whole.after(whole.last());

@@ -18,6 +18,9 @@ final class GuidedWalks {
     /** While only bounds are left to meet, new walks get so many times the work of those that vary a record. */
     private static final int EXPLORING_PER_CLIMBING_FOR_BOUNDS = 3;
 
+    /** While a requirement is open, new walks get so many times the work of those with {@link SteadyHabits}. */
+    private static final int EXPLORING_PER_STEADY = 2;
+
     /** A path that has grown to so many moves costs too much to go on from. */
     private static final int LONGEST_START = 20_000;
 
@@ -31,6 +34,7 @@ final class GuidedWalks {
     private final PathWatch paths;
     private final FutureWatch futures;
     private final WalkTour tour;
+    private final SteadyHabits steadyHabits;
 
     /** The records that are still worth beating. */
     private final List<WaitRecord> records = new ArrayList<>();
@@ -41,6 +45,8 @@ final class GuidedWalks {
     private long exploringCost;
     private long climbingCost;
     private long shorteningCost;
+    private long steadyCost;
+    private boolean onlyBoundsAreLeft;
 
     GuidedWalks(WalkNets nets, WalkTargets targets, Interpreter interpreter, SplittableRandom random) {
         this.targets = targets;
@@ -52,6 +58,7 @@ final class GuidedWalks {
         waits = new WaitWatch(targets, signals, findings);
         paths = new PathWatch(targets, waits, findings, interpreter);
         futures = new FutureWatch(targets, findings, interpreter);
+        steadyHabits = new SteadyHabits(nets, targets.questions.properties());
         tour = new WalkTour(nets, random.nextLong(), new AllWatches());
     }
 
@@ -66,18 +73,30 @@ final class GuidedWalks {
             } else if (!records.isEmpty() && climbingCost * exploringPerClimbing < exploringCost) {
                 cost = climb(records.get(random.nextInt(records.size())));
                 climbingCost += cost;
+            } else if (!onlyBoundsAreLeft && steadyCost * EXPLORING_PER_STEADY < exploringCost) {
+                cost = explore(steadyHabitsToExplore());
+                steadyCost += cost;
             } else {
-                cost = explore();
+                cost = explore(habitsToExplore());
                 exploringCost += cost;
             }
             left -= cost;
         }
     }
 
-    private long explore() {
-        WalkHabits habits = habitsToExplore();
+    private long explore(WalkHabits habits) {
         findings.beginWalk(habits);
         return tour.walkOnce(habits);
+    }
+
+    private WalkHabits steadyHabitsToExplore() {
+        if (findings.failureCount() > 0 && random.nextBoolean()) {
+            WalkHabits proven = findings.failure(random.nextInt(findings.failureCount())).habits();
+            if (proven.steady()) {
+                return proven;
+            }
+        }
+        return steadyHabits.draw(random);
     }
 
     /** Habits that have shown a failure or a longest wait in one configuration are likely to show it in the others. */
@@ -125,7 +144,7 @@ final class GuidedWalks {
     }
 
     private long walkOn(WalkPath start, int moves, WalkHabits model) {
-        WalkHabits habits = model.varied(random);
+        WalkHabits habits = model.steady() && random.nextBoolean() ? model : model.varied(random);
         findings.beginWalk(habits);
         return tour.walkOn(start, moves, habits);
     }
@@ -149,14 +168,16 @@ final class GuidedWalks {
     void aim(Board board) {
         records.clear();
         recordHabits.clear();
-        boolean onlyBoundsAreLeft = board.isDecided();
+        onlyBoundsAreLeft = board.isDecided();
         tour.focusOn(onlyBoundsAreLeft ? targets.whereWanted(board) : new BitSet());
         for (WaitTimer timer : waits.timers()) {
             WaitRecord.Run longest = timer.longest.run();
             if (onlyBoundsAreLeft && longest != null) {
                 recordHabits.add(longest.habits());
             }
-            if (timer.longest.exists() && WalkTargets.isWanted(board, targets.property(timer.question))) {
+            // A steady walk's wait is mostly a stall of thousands of moves, which costs much to vary and cannot grow.
+            boolean stalled = longest != null && longest.habits().steady() && !onlyBoundsAreLeft && !timer.hasLimit();
+            if (timer.longest.exists() && !stalled && WalkTargets.isWanted(board, targets.property(timer.question))) {
                 records.add(timer.longest);
                 if (timer.asksForTheShortest()) {
                     records.add(timer.shortest);
@@ -209,6 +230,21 @@ final class GuidedWalks {
             waits.ended(last);
             paths.ended(last);
             futures.ended(last);
+        }
+
+        @Override
+        public boolean wantsToShuttle() {
+            return paths.wantsToShuttle();
+        }
+
+        @Override
+        public void shuttling(WalkState state) {
+            paths.shuttling(state);
+        }
+
+        @Override
+        public boolean wantsMore() {
+            return paths.wantsMore();
         }
     }
 }

@@ -18,6 +18,12 @@ import org.reachline.semantics.interpreter.Interpreter;
 final class PathWatch implements WalkListener {
     private static final long WORK_OF_A_CHECK = 1_000_000;
 
+    /** Loops get so many times the usual credit, since many are found that fairness rules out. */
+    private static final int LOOP_SHARE = 4;
+
+    /** One walk in so many ends as soon as a chosen wait is open, since a short one hardly ever is when a walk has run its length. */
+    private static final int WALKS_PER_STOP = 4;
+
     private final WalkTargets targets;
     private final WaitWatch waits;
     private final WalkFindings findings;
@@ -30,6 +36,14 @@ final class PathWatch implements WalkListener {
     private State landmark;
 
     private int landmarkDepth;
+
+    /** Whether the walk has come back to a landmark. */
+    private boolean hasLooped;
+
+    private long walks;
+
+    /** Whether the walk is to end here, with a shuttle. */
+    private boolean hasWaitToStopAt;
 
     /** Whether a step or a wait has come since. Switches alone that take no time are no way to avoid a response. */
     private boolean progressed;
@@ -44,7 +58,25 @@ final class PathWatch implements WalkListener {
 
     @Override
     public void began(WalkState initial) {
+        hasLooped = false;
+        walks++;
         mark(initial);
+    }
+
+    @Override
+    public boolean wantsToShuttle() {
+        return mayCheckLoops() && waits.running().stream().anyMatch(this::isWanted);
+    }
+
+    @Override
+    public void shuttling(WalkState state) {
+        mark(state);
+    }
+
+    /** A steady walk that has closed a loop would only repeat it. */
+    @Override
+    public boolean wantsMore() {
+        return findings.habits().steady() ? !hasLooped : !hasWaitToStopAt;
     }
 
     private void mark(WalkState state) {
@@ -66,20 +98,57 @@ final class PathWatch implements WalkListener {
     @Override
     public void arrived(WalkState state) {
         moves++;
-        if (progressed && loopCredit.allows(moves) && isLandmark(state)) {
-            for (WaitTimer timer : waits.running()) {
-                if (timer.isOpenSince(landmarkDepth)) {
-                    check(timer.question, state, landmarkDepth, loopCredit);
-                }
+        if (progressed && isLandmark(state)) {
+            hasLooped = true;
+            if (mayCheckLoops()) {
+                checkLoop(state);
             }
-            checkFormulas(state, landmarkDepth, loopCredit);
         }
+        hasWaitToStopAt = walks % WALKS_PER_STOP == 0 && state.net().switches.length > 0 && isInChosenWait();
         if (state.longestWait() == FOREVER) {
             ended(state);
         }
         if (state.depth() > landmarkDepth + landmarkDepth / 2 + 1) {
             mark(state);
         }
+    }
+
+    /** The running timers take turns. */
+    private boolean isInChosenWait() {
+        List<WaitTimer> timers = waits.running();
+        return !timers.isEmpty() && isWanted(timers.get((int) (walks / WALKS_PER_STOP % timers.size())));
+    }
+
+    /** A loop is of use only during a wait that is not yet known to fail. */
+    private boolean isWanted(WaitTimer timer) {
+        return timer.isOpen() && targets.wasOpen(timer.question) && !findings.hasFailed(timer.question);
+    }
+
+    private boolean mayCheckLoops() {
+        return loopCredit.allows(LOOP_SHARE * moves);
+    }
+
+    private void checkLoop(WalkState state) {
+        for (WaitTimer timer : waits.running()) {
+            if (timer.isOpenSince(landmarkDepth)
+                    && findings.wants(timer.question, state.depth())
+                    && isFairLoop(timer.question, state)) {
+                check(timer.question, state, landmarkDepth, loopCredit);
+            }
+        }
+        checkFormulas(state, landmarkDepth, loopCredit);
+    }
+
+    private boolean isFairLoop(int question, WalkState state) {
+        loopCredit.spend(workOfAReplay(state.depth() - landmarkDepth));
+        return loopCredit
+                .search(budget -> TraceCheck.isFairLoop(
+                        interpreter.within(budget), targets.claim(question), landmark, state.movesAfter(landmarkDepth)))
+                .orElse(false);
+    }
+
+    private long workOfAReplay(int length) {
+        return (length + 4L) * (4 * ProbeCredit.WORK_OF_A_MOVE + landmark.marking().length);
     }
 
     @Override
@@ -108,13 +177,16 @@ final class PathWatch implements WalkListener {
         if (!findings.wants(question, state.depth())) {
             return;
         }
-        credit.spend((state.depth() + 4L) * (4 * ProbeCredit.WORK_OF_A_MOVE + landmark.marking().length));
         Verdict.Trace trace = new Verdict.Trace(targets.model.initial(), state.moves(), loop, Witness.Path.WHOLE);
         boolean shown = credit.search(budget -> {
                     TraceCheck check = new TraceCheck(interpreter.within(budget), targets.claim(question), trace);
                     return check.fault(0) == null && check.isConfirmed();
                 })
                 .orElse(false);
+        // A question's first failure is worth any replay.
+        if (!shown || findings.hasFailed(question)) {
+            credit.spend(workOfAReplay(state.depth()));
+        }
         if (shown) {
             findings.fail(question, state.path(), loop);
         }

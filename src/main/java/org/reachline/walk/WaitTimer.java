@@ -71,6 +71,10 @@ final class WaitTimer {
         return claim.scope().judges(configuration);
     }
 
+    boolean hasLimit() {
+        return claim.limit() != Claim.LeadsTo.NO_LIMIT;
+    }
+
     boolean asksForTheShortest() {
         return claim.least() != Claim.LeadsTo.NO_LEAST;
     }
@@ -115,7 +119,7 @@ final class WaitTimer {
         }
         if (open && state.longestWait() != FOREVER) {
             longest.offer(state.now() + state.longestWait() - oldestTime, oldestDepth, state.depth());
-        } else if (open && (claim.limit() != Claim.LeadsTo.NO_LIMIT || !fairnessMayForbidRest(state))) {
+        } else if (open && (hasLimit() || !fairnessMayForbidRest(state))) {
             findings.fail(question, state);
         }
     }

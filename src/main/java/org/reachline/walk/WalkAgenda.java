@@ -192,6 +192,9 @@ final class WalkAgenda {
      */
     private long planAnytime(int transition, long opening, long closing) {
         WalkNet net = state.net();
+        if (habits.steady()) {
+            return habits.neglect()[net.habits[transition]] == 0 ? opening : FOREVER;
+        }
         double chance = net.operators[transition] ? 1 - habits.neglect()[net.habits[transition]] : habits.faults();
         if (random.nextDouble() >= chance) {
             return FOREVER;

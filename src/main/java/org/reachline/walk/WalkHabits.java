@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
  * @param faults the chance that an {@code anytime} transition that is not an operator's takes an occasion
  * @param switching the chance, in each state, that a switch is tried
  * @param racing the chance, in each state, that a transition is planned anew so that it {@link WalkRaces races} with another
+ * @param steady whether they are {@link SteadyHabits}. Each {@code anytime} transition then fires at once, unless it is neglected.
  */
 record WalkHabits(
         float[] lateness,
@@ -22,7 +23,8 @@ record WalkHabits(
         double inside,
         double faults,
         double switching,
-        double racing) {
+        double racing,
+        boolean steady) {
     private static final float[] LATENESS = {0, 0.5f, 0.5f, 1};
     private static final float[] WEIGHTS = {0.02f, 1, 1, 50};
     private static final float[] NEGLECT = {0, 0, 0, 0, 0, 0, 0.5f, 1};
@@ -51,7 +53,7 @@ record WalkHabits(
                 one(INSIDE, random),
                 one(FAULTS, random),
                 one(SWITCHING, random),
-                one(RACING, random));
+                one(RACING, random), false);
     }
 
     /** Returns these habits with a small share of them drawn anew. */
@@ -65,7 +67,7 @@ record WalkHabits(
                 random.nextInt(4) == 0 ? other.inside : inside,
                 random.nextInt(4) == 0 ? other.faults : faults,
                 random.nextInt(4) == 0 ? other.switching : switching,
-                random.nextInt(4) == 0 ? other.racing : racing);
+                random.nextInt(4) == 0 ? other.racing : racing, false);
     }
 
     /**
@@ -82,7 +84,7 @@ record WalkHabits(
             newLateness[index] = lateness[index] == 0 || (lateness[index] < 1 && !late) ? 0 : 1;
             newWeights[index] = fired.get(index) ? Math.max(weights[index], WEIGHTS[0]) : SHUNNED;
         }
-        return new WalkHabits(newLateness, newWeights, neglect, 0, faults, switching, 0);
+        return new WalkHabits(newLateness, newWeights, neglect, 0, faults, switching, 0, false);
     }
 
     private static float[] mixed(float[] old, float[] fresh, double share, SplittableRandom random) {

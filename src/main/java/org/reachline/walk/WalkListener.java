@@ -23,6 +23,14 @@ public interface WalkListener {
     /** The walk is over. */
     default void ended(WalkState last) {}
 
+    /** Whether the walk, which is about to end, should first switch to and fro without letting time pass. */
+    default boolean wantsToShuttle() {
+        return false;
+    }
+
+    /** Such a trip begins, and may well lead back to this state. */
+    default void shuttling(WalkState state) {}
+
     /** Whether the present walk should go on. It is asked before each move that is drawn. */
     default boolean wantsMore() {
         return true;

@@ -3,7 +3,7 @@ package org.reachline.walk;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -14,20 +14,22 @@ import org.reachline.model.Model;
 public final class WalkNets {
     private final Model model;
     private final List<Supplier<WalkNet>> nets = new ArrayList<>();
-    private final int habitCount;
+    private final Map<String, Integer> habitsByName = new LinkedHashMap<>();
+
+    /** By configuration and transition. */
+    private final List<int[]> habits = new ArrayList<>();
 
     public WalkNets(Model model) {
         this.model = model;
-        Map<String, Integer> habitsByName = new HashMap<>();
         List<List<Integer>> switches = model.switchesBySource();
         for (Configuration configuration : model.configurations()) {
             int index = nets.size();
-            int[] habits = configuration.transitions().stream()
+            int[] own = configuration.transitions().stream()
                     .mapToInt(transition -> habitsByName.computeIfAbsent(transition.name(), _ -> habitsByName.size()))
                     .toArray();
-            nets.add(Suppliers.memoize(() -> new WalkNet(model, index, habits, Ints.toArray(switches.get(index)))));
+            habits.add(own);
+            nets.add(Suppliers.memoize(() -> new WalkNet(model, index, own, Ints.toArray(switches.get(index)))));
         }
-        habitCount = habitsByName.size();
     }
 
     public Model model() {
@@ -40,6 +42,15 @@ public final class WalkNets {
 
     /** Returns how many names of transitions there are. Transitions of one name share their habits in all configurations. */
     int habitCount() {
-        return habitCount;
+        return habitsByName.size();
+    }
+
+    /** Returns those names, in the order of their habits. */
+    List<String> habitNames() {
+        return List.copyOf(habitsByName.keySet());
+    }
+
+    int habitOf(int configuration, int transition) {
+        return habits.get(configuration)[transition];
     }
 }

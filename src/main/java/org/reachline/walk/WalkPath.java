@@ -49,8 +49,12 @@ public final class WalkPath {
     }
 
     public List<Move> moves() {
-        List<Move> moves = new ArrayList<>(size());
-        for (int move = 0; move < size(); move++) {
+        return movesAfter(0);
+    }
+
+    List<Move> movesAfter(int skipped) {
+        List<Move> moves = new ArrayList<>(size() - skipped);
+        for (int move = skipped; move < size(); move++) {
             int[] step = stepOf(move);
             Arrays.sort(step);
             moves.add(

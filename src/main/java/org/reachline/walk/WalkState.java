@@ -81,6 +81,10 @@ public final class WalkState {
         return path.moves();
     }
 
+    List<Move> movesAfter(int skipped) {
+        return path.movesAfter(skipped);
+    }
+
     /** Returns a copy of the same moves, from whose end a {@link Walker} can go on. */
     public WalkPath path() {
         return path(path.size());

@@ -22,6 +22,9 @@ final class WalkTargets {
     final Model model;
     private final List<Question> numbered = new ArrayList<>();
 
+    /** The numbers of the questions that were open when the targets were chosen. */
+    private final BitSet open = new BitSet();
+
     /** These are by configuration. Nobody changes them after the constructor. */
     final ListMultimap<Integer, Integer> localQuestions = ArrayListMultimap.create();
 
@@ -52,6 +55,7 @@ final class WalkTargets {
         for (Question question : questions.all()) {
             int number = numbered.size();
             numbered.add(question);
+            open.set(number, board.isOpen(question));
             switch (question) {
                 case Question.Local local -> {
                     if (board.isOpen(question)) {
@@ -95,6 +99,10 @@ final class WalkTargets {
                         .filter(questions.claim(property).scope()::judges))
                 .forEach(configurations::set);
         return configurations;
+    }
+
+    boolean wasOpen(int number) {
+        return open.get(number);
     }
 
     int size() {

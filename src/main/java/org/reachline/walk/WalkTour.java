@@ -17,6 +17,9 @@ public final class WalkTour {
     private static final int MOST_DOUBLINGS = 7;
     private static final int LONGEST_WALK = 1 << 16;
 
+    /** A steady walk may be so many times as long, since it must fill the line's buffers, and ends by itself once it repeats. */
+    private static final int STEADY_FACTOR = 16;
+
     private final WalkNets nets;
     private final WalkListener listener;
     private final Walker walker;
@@ -76,7 +79,8 @@ public final class WalkTour {
         // fill buffers.
         long length = (long) Math.max(FIRST_LENGTH, nets.get(least).takes.length)
                 << Integer.numberOfTrailingZeros(random.nextInt() | 1 << MOST_DOUBLINGS);
-        long cost = walkOn(start, Math.clamp(Math.min(length, effort[least]), FIRST_LENGTH, LONGEST_WALK), habits);
+        length = habits.steady() ? length * STEADY_FACTOR : Math.min(length, effort[least]);
+        long cost = walkOn(start, Math.clamp(length, FIRST_LENGTH, LONGEST_WALK), habits);
         effort[least] += cost;
         return cost;
     }
@@ -155,6 +159,16 @@ public final class WalkTour {
         @Override
         public void ended(WalkState last) {
             listener.ended(last);
+        }
+
+        @Override
+        public boolean wantsToShuttle() {
+            return listener.wantsToShuttle();
+        }
+
+        @Override
+        public void shuttling(WalkState state) {
+            listener.shuttling(state);
         }
 
         @Override

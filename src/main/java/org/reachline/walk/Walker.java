@@ -4,6 +4,7 @@ import static org.reachline.semantics.step.WaitRange.FOREVER;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.reachline.model.Switch;
 import org.reachline.platform.concurrent.Interruption;
 
@@ -17,6 +18,12 @@ public final class Walker {
 
     /** A walk ends after so many switches without a step, since its line has most likely stopped. */
     private static final int MOST_SWITCHES = 32;
+
+    /** A shuttle's first trip may still restart clocks and instances, so only the later ones can lead back to the same state. */
+    private static final int SHUTTLE_TRIPS = 3;
+
+    /** So many steps may follow a shuttle's switch at the same moment. */
+    private static final int STEPS_BETWEEN_SWITCHES = 16;
 
     private final WalkNets nets;
     private final List<Switch> switches;
@@ -76,8 +83,63 @@ public final class Walker {
                 Interruption.poll();
             }
         }
+        if (listener.wantsToShuttle()) {
+            shuttle();
+        }
         listener.ended(state);
         return agenda.cost() + steps.wastedTries() - costBefore;
+    }
+
+    /**
+     * Takes an open switch and one that leads back, again and again, with the steps that are planned for the same moment between them.
+     * If a switch restarts something that reacts at once, that is a loop in no time, which chance would hardly find.
+     */
+    private void shuttle() {
+        int home = state.configuration();
+        int away = openSwitch(change -> !change.kept().isEmpty());
+        if (away == NONE) {
+            return;
+        }
+        int steps = 1;
+        for (int trip = 0; trip < SHUTTLE_TRIPS && steps > 0 && isOpen(away); trip++) {
+            listener.shuttling(state);
+            steps = switchAndReact(away);
+            if (state.configuration() != home) {
+                int back = openSwitch(change -> change.target() == home);
+                if (back == NONE) {
+                    return;
+                }
+                steps += switchAndReact(back);
+            }
+        }
+    }
+
+    /** Returns how many steps have followed the switch. */
+    private int switchAndReact(int switchIndex) {
+        reconfigure(0, switchIndex);
+        int count = 0;
+        while (count < STEPS_BETWEEN_SWITCHES
+                && agenda.firstPlan() == state.now()
+                && step(plannedEntry(state.now()), state.now())) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Draws among the open switches that pass a test. */
+    private int openSwitch(Predicate<Switch> wanted) {
+        int drawn = NONE;
+        int count = 0;
+        for (int index : state.net().switches) {
+            if (wanted.test(switches.get(index)) && isOpen(index) && random.nextInt(++count) == 0) {
+                drawn = index;
+            }
+        }
+        return drawn;
+    }
+
+    private boolean isOpen(int switchIndex) {
+        return switches.get(switchIndex).guard().holds(state.marking());
     }
 
     /** Returns false if the walk cannot go on. */
@@ -104,13 +166,19 @@ public final class Walker {
         return step(plannedEntry(agenda.firstPlan()), agenda.firstPlan());
     }
 
-    /** Draws by weight among the entries that are planned for a moment. */
+    /** Draws by weight among the entries that are planned for a moment. A steady walk draws only among the heaviest. */
     private int plannedEntry(long moment) {
         int drawn = NONE;
         double total = 0;
+        double heaviest = 0;
         for (int entry = 0; entry < agenda.size(); entry++) {
             if (agenda.plan(entry) == moment) {
                 double weight = habits.weights()[state.net().habits[agenda.transition(entry)]];
+                if (habits.steady()) {
+                    total = weight > heaviest ? 0 : total;
+                    heaviest = Math.max(heaviest, weight);
+                    weight = weight < heaviest ? 0 : weight;
+                }
                 total += weight;
                 drawn = drawn == NONE || random.nextDouble() * total < weight ? entry : drawn;
             }
@@ -150,7 +218,7 @@ public final class Walker {
         int first = own.length == 0 ? 0 : random.nextInt(own.length);
         for (int tried = 0; tried < Math.min(tries, own.length); tried++) {
             int index = own[(first + tried) % own.length];
-            if (switches.get(index).guard().holds(state.marking())) {
+            if (isOpen(index)) {
                 long latest = Math.min(state.longestWait(), state.timeToSettle(switches.get(index)));
                 long wait = switch (random.nextInt(3)) {
                     case 0 -> 0;

@@ -168,6 +168,59 @@ class WalkDeciderTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', false", "rare retry, true"})
+    void aRetryBesideOtherStationsAndAnExactScanIsShownAsALoopUnlessItIsRare(String line, boolean holds) {
+        Board board = walk("""
+                module Scan { place cycle = 1  transition tick : cycle[200, 200] -> cycle }
+                module Bath {
+                  place trying = 1, plating, draining
+                  transition retry : trying[242, 294] -> trying
+                  transition contact : trying[242, 294] -> plating
+                  transition stop : plating[2167, 2366] -> draining
+                  transition next : draining[481, 977] -> trying
+                  property connects : trying leads to contact
+                  %s
+                }
+                configuration C { instance scan : Scan  for k in 1..6 { instance bath[k] : Bath } }
+                """.formatted(line));
+        assertThat(board.hasFinding()).isNotEqualTo(holds);
+    }
+
+    @Test
+    void aLoopInNoTimeThroughSwitchesThatRestartAStationFailsAWaitInEachMode() {
+        Board board = walk("""
+                module Feeder {
+                  place idle = 1, warming, running
+                  transition start : idle -> warming
+                  transition warm : warming[300, 300] -> running
+                  transition feed : running[577, 594] -> running
+                }
+                module Press {
+                  place up = 1, down
+                  transition close : up[9000, 9500] -> down
+                  transition open : down[100, 150] -> up
+                  property cycle : close leads to open within 150
+                }
+                constant OUT = 0
+                mode Outage = AllIn, FeederOut[k in 1..6](OUT = k)
+                configuration Line[Outage] {
+                  instance press : Press
+                  for k in 1..6 where k != OUT { instance feeder[k] : Feeder }
+                }
+                switch take_out[k in 1..6] : AllIn -> FeederOut[k] when press.down keep all
+                switch put_back[k in 1..6] : FeederOut[k] -> AllIn keep all
+                """);
+
+        assertThat(IntStream.range(0, board.questions().properties().size()))
+                .hasSize(7)
+                .allSatisfy(index -> {
+                    Ruling.Failed failure = failure(board, new Question.PropertyHolds(index));
+                    assertThat(failure.moves().subList(failure.loop(), failure.moves().size()))
+                            .allMatch(move -> move.delay() == 0);
+                });
+    }
+
     @Test
     void aJamBesideALampFailsLiveWithATraceThatEndsAtTheJam() {
         Board board = walk(LAMP + """

@@ -5,7 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Joiner;
 import java.math.BigInteger;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import com.google.common.collect.Lists;
+import org.reachline.model.Model;
+import org.reachline.model.Configuration;
+import org.reachline.model.Transition;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -63,7 +68,8 @@ record FailureMessages(
         if (response == Response.NEED_NOT_COME) {
             StateFormula awaited =
                     leads.response() instanceof StateFormula.FiresUnless either ? either.steps() : leads.response();
-            return "the response need not come at all" + advice(awaited).orElseGet(() -> causes(awaited));
+            return "the response need not come at all"
+                    + loopOfSwitchesInNoTime().or(() -> advice(awaited)).orElseGet(() -> causes(awaited));
         }
         if (!measured) {
             return "the response can miss its time, which is "
@@ -165,6 +171,38 @@ record FailureMessages(
                 .flatMap(part -> part instanceof StateFormula.AllUntil until ? Stream.of(until.goal()) : Stream.empty())
                 .toList();
         return awaited.size() == 1 ? advice(awaited.getFirst()).orElse("") : "";
+    }
+
+    /** Names a loop that holds up the timers of a timed line, which few engineers would think of. */
+    private Optional<String> loopOfSwitchesInNoTime() {
+        if (end == null || trace().loop() == Verdict.Trace.NO_LOOP) {
+            return Optional.empty();
+        }
+        Set<String> switches = new LinkedHashSet<>();
+        Set<String> steps = new LinkedHashSet<>();
+        Model model = interpreter.model();
+        Configuration net = model.configurations().get(end.configuration());
+        boolean timed = net.transitions().stream()
+                .flatMap(transition -> transition.takes().stream())
+                .anyMatch(take -> take.earliest() > 0);
+        for (Move move : trace().moves().subList(trace().loop(), trace().moves().size())) {
+            if (move.delay() > 0) {
+                return Optional.empty();
+            }
+            switch (move) {
+                case Move.Reconfigure(long _, int index) -> {
+                    switches.add(model.switches().get(index).name());
+                    net = model.configurations().get(model.switches().get(index).target());
+                }
+                case Move.Fire(long _, List<Integer> fired) ->
+                    steps.addAll(Lists.transform(Lists.transform(fired, net.transitions()::get), Transition::name));
+            }
+        }
+        return timed && !switches.isEmpty() && !steps.isEmpty()
+                ? Optional.of(
+                        ": the line can switch by %s and fire %s for ever while no time passes; make one of these switches wait for a timer"
+                                .formatted(String.join(", ", switches), String.join(", ", steps)))
+                : Optional.empty();
     }
 
     private Optional<String> advice(StateFormula awaited) {

@@ -74,6 +74,21 @@ final class RequirementsTest {
     }
 
     @Test
+    void aLoopInNoTimeThroughSwitchesIsNamed() {
+        assertThat(messages("""
+                module Feeder { place idle = 1, running  transition start : idle -> running }
+                module Press { place up = 1, down  transition close : up[3, 4] -> down  transition open : down[2, 2] -> up }
+                configuration Without { instance press : Press }
+                configuration With extends Without { instance feeder : Feeder }
+                switch put_back : Without -> With keep press  switch take_out : With -> Without keep press
+                property opens : press.down leads to press.up  initial With
+                """))
+                .singleElement()
+                .asString()
+                .contains("can switch by", "put_back", "take_out", "and fire feeder.start for ever while no time passes");
+    }
+
+    @Test
     void aLoopThatOnlyIgnoresAStepNamesTheLineThatWouldExcludeIt() {
         assertThat(messages(RETRY + "fair g.grip"))
                 .singleElement()

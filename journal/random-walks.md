@@ -50,6 +50,37 @@ and six of six first slices met all five takts. The slowest two, each the first 
 | Climbing with *settled* habits, which repeat the record's choices. The test is a chain of 24 choices whose longest time is 24,000, at 300,000 moves. | 18,601 | 19,280 |
 | Trying those habits from an early state too | 19,280 | 23,600, and 24,000 at 1e6 moves |
 
+## Loops in milliseconds
+
+A `leads to` without `within` fails only on a path that rests or repeats a state exactly. Walks that draw their delays never repeat one, so a plating shop without its `rare` line got no trace at any size.
+A packaging line that was meant to be clean had 30 verdicts that nothing decided. They are really false: one switch takes a wrapper out, another puts it back, the restarted wrapper makes its first step,
+and that repeats for ever while no time passes. The exact engine confirmed it on a coarse copy of 4.5e7 states.
+
+- **Steady walks** get half as much work as new ones. Each kind of transition keeps to one end of its window and to one rank in ties, `fair` ones fire at once, and `rare` ones never. Such a walk is a function of its state, so it repeats, and then ends.
+  Equal stations share their habits, or one of five would nearly always work on with a period of its own.
+- **A shuttle** ends a walk that has a wait open: it takes a switch and one back, three times, with the steps of that moment between them. One walk in four stops for that as soon as a chosen wait opens.
+
+Four plants have six planted bugs each, at four sizes. Each was given both slices with three seeds, 288 runs in all. The packaging line's switches were mended for this.
+
+| | First slice | Longer slice | Missed |
+|---|---|---|---|
+| Before | 222 | 43 | 23 |
+| Steady walks and shuttles | 252 | 32 | 4 |
+| And whole stations early or late alike | 253 | 33 | 2 |
+| And the stop at a chosen wait, and a fixed order among ties of one kind (other seeds) | 250 | 37 | 1 |
+
+The last three rows differ by no more than seeds do. What is still missed now and then is a race of 1 ms that needs a full buffer first. All 30 planted bugs of two factory nights are still found by the first slice.
+
+| Failures found in the full packaging line, both slices | `takt` | `mended` | `packer.cycle` |
+|---|---|---|---|
+| Before | 0 | 0 | 0 |
+| Shuttles | 29 | 69 | 1 |
+| Fairness is tested on the loop alone, before the whole trace is replayed, and loops get four times the credit | 40 | 130 | 27 |
+| The stop at a chosen wait | 40 | 130 | 35 |
+
+I first blamed the rarity of the states for the missing `packer.cycle`. Most of it was credit: loops that a `fair` line rules out had used it up.
+A steady walk also seldom matched its landmark while six equal baths fired in a random order at one moment.
+
 ## Wrong guesses
 
 - I took the climb's stall for a lack of memory in the habits. Most of it was cost: the record lay thousands of moves deep, and each try followed that
@@ -67,8 +98,7 @@ None of these gives a wrong answer: the question stays open.
 
 - A `live` is refuted only if `FutureBound` or a listing of a few hundred edges shows it. A line that keeps cycling, and misses the goal only for
   reasons of timing, needs a proof. These are nearly all of the mutants' missed failures.
-- A `leads to` without `within` that fails only in a loop needs a state to repeat exactly. With five baths and a periodic scan in milliseconds none did
-  in 2e6 moves, so the plating shop's missing `rare` is found only at small sizes.
+- A loop must close within about 20,000 moves. Stations that keep working with unrelated periods, and that no habit stops, prevent that. A shuttle finds only loops of one or two switches.
 - A `leads to` whose side has a temporal operator is not watched. Nor are the warnings `switch_only` and `zero_time_cycle`.
 - A walk takes a switch only at the moments of its edges. A wait that is long only because a switch that keeps no running clock comes late is not met.
 - Of a step with very many completions, only the first 1,024 can be drawn.

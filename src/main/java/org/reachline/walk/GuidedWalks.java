@@ -91,7 +91,8 @@ final class GuidedWalks {
 
     private WalkHabits steadyHabitsToExplore() {
         if (findings.failureCount() > 0 && random.nextBoolean()) {
-            WalkHabits proven = findings.failure(random.nextInt(findings.failureCount())).habits();
+            WalkHabits proven =
+                    findings.failure(random.nextInt(findings.failureCount())).habits();
             if (proven.steady()) {
                 return proven;
             }

@@ -39,8 +39,8 @@ final class SteadyHabits {
 
     SteadyHabits(WalkNets nets, List<Property> properties) {
         Map<String, Integer> kindsByName = new HashMap<>();
-        ToIntFunction<String> kindOf = name ->
-                kindsByName.computeIfAbsent(NUMBERS.matcher(name).replaceAll(""), _ -> kindsByName.size());
+        ToIntFunction<String> kindOf =
+                name -> kindsByName.computeIfAbsent(NUMBERS.matcher(name).replaceAll(""), _ -> kindsByName.size());
         kinds = nets.habitNames().stream().mapToInt(kindOf).toArray();
         stationKinds = nets.habitNames().stream()
                 .map(name -> name.substring(0, name.indexOf('.') + 1))
@@ -63,7 +63,8 @@ final class SteadyHabits {
 
     /** A {@code fair} transition fires whenever it can, and a {@code rare} one only if nothing else can. */
     WalkHabits draw(SplittableRandom random) {
-        // With one end of all windows, the stations' periods are most likely to match. A quick station before a slow one tests their handover.
+        // With one end of all windows, the stations' periods are most likely to match. A quick station before a slow
+        // one tests their handover.
         double late = LATE_SHARES[random.nextInt(LATE_SHARES.length)];
         int[] lateAlike = random.nextInt(3) == 0 ? kinds : stationKinds;
         double acting = random.nextInt(3) / 3.0;
@@ -79,7 +80,8 @@ final class SteadyHabits {
             boolean isRare = rare.get(habit);
             lateness[habit] = lateDraws[lateAlike[habit]] < late ? 1 : 0;
             // Those of one kind get a fixed order too. Fair ones stay equal, so that none starves another.
-            double decades = isFair ? DECADES + 5 : (isRare ? -DECADES - 5 : weightDraws[kind]) + random.nextDouble(0.01);
+            double decades =
+                    isFair ? DECADES + 5 : (isRare ? -DECADES - 5 : weightDraws[kind]) + random.nextDouble(0.01);
             weights[habit] = (float) Math.pow(10, decades);
             neglect[habit] = !isRare && (isFair || actingDraws[kind] < acting) ? 0 : 1;
         }

@@ -53,7 +53,8 @@ record WalkHabits(
                 one(INSIDE, random),
                 one(FAULTS, random),
                 one(SWITCHING, random),
-                one(RACING, random), false);
+                one(RACING, random),
+                false);
     }
 
     /** Returns these habits with a small share of them drawn anew. */
@@ -67,7 +68,8 @@ record WalkHabits(
                 random.nextInt(4) == 0 ? other.inside : inside,
                 random.nextInt(4) == 0 ? other.faults : faults,
                 random.nextInt(4) == 0 ? other.switching : switching,
-                random.nextInt(4) == 0 ? other.racing : racing, false);
+                random.nextInt(4) == 0 ? other.racing : racing,
+                false);
     }
 
     /**

@@ -216,7 +216,8 @@ class WalkDeciderTest {
                 .hasSize(7)
                 .allSatisfy(index -> {
                     Ruling.Failed failure = failure(board, new Question.PropertyHolds(index));
-                    assertThat(failure.moves().subList(failure.loop(), failure.moves().size()))
+                    assertThat(failure.moves()
+                                    .subList(failure.loop(), failure.moves().size()))
                             .allMatch(move -> move.delay() == 0);
                 });
     }

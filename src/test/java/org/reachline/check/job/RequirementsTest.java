@@ -85,7 +85,8 @@ final class RequirementsTest {
                 """))
                 .singleElement()
                 .asString()
-                .contains("can switch by", "put_back", "take_out", "and fire feeder.start for ever while no time passes");
+                .contains(
+                        "can switch by", "put_back", "take_out", "and fire feeder.start for ever while no time passes");
     }
 
     @Test

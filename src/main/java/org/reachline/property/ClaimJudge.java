@@ -129,7 +129,10 @@ public final class ClaimJudge {
                 new ArrayDeque<>(Lists.transform(properties, claims -> new Waiting(claims, ClaimTurn.FIRST_ROUNDS)));
         while (queue.size() > 1) {
             Waiting next = queue.remove();
-            if (!adopts(next.claims()) && !ClaimTurn.suffices(next.rounds(), () -> judge(next.claims(), _ -> false))) {
+            boolean refuted = next.claims().stream()
+                    .anyMatch(claim -> observer.sharing().untraced(claim).isPresent());
+            if (!(refuted && adopts(next.claims()))
+                    && !ClaimTurn.suffices(next.rounds(), () -> judge(next.claims(), _ -> false))) {
                 queue.add(new Waiting(next.claims(), LongMath.saturatedMultiply(next.rounds(), TURN_GROWTH)));
             }
         }

@@ -66,4 +66,5 @@ A fourth revision had the right counts although two busy nodes were killed while
 - On one machine, the proofs and walks took all idle threads in the one run that I made, so no further composition started.
 - An explored task's properties are still judged only by the owners of its states.
 - `changeover_7` is sometimes slow, in release 0.6.0 too: 16 to 19 processor seconds for 10. In a cold process its composition has not counted after 1.2 s, so it is given up, and the search answers.
-  When it is not given up, `changeover_7` and `changeover_8` take 12 to 15% more than in 0.6.0. The lemmas' keys are 2% of the samples. I did not find the rest.
+  When it is not given up, `changeover_7` and `changeover_8` take 12 to 24% more than in 0.6.0. The composing thread of the latter has 472 samples for 459, and the walks add 18 of 642.
+  The rest is outside Java code, so probably the compiler. I did not find its cause.

@@ -12,11 +12,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.decide.Board;
 import org.reachline.model.Claim;
 import org.reachline.model.Property;
-import org.reachline.model.task.Task;
-import org.reachline.property.PlainVerdicts;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Task;
 import org.reachline.proof.ProofComparison.Outcome;
+import org.reachline.property.PlainVerdicts;
 import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
@@ -94,7 +94,9 @@ class ProgressLemmasTest {
         Board board = LadderRuns.climb(text + "allow no_standstill");
 
         assertThat(IntStream.range(0, claims.size()))
-                .allSatisfy(index -> assertThat(LadderRuns.proofOf(board, "p" + index).orElseThrow().provedBy())
+                .allSatisfy(index -> assertThat(LadderRuns.proofOf(board, "p" + index)
+                                .orElseThrow()
+                                .provedBy())
                         .startsWith("its station"));
     }
 
@@ -130,7 +132,11 @@ class ProgressLemmasTest {
         String trip = "configuration Trip { instance lamp : Lamp }\n";
         return Stream.of(
                 new Flaw("a jam without a repair", STOPS, PACK, jam),
-                new Flaw("a repair that need not come", DELIVERS, PACK, jam + "  anytime transition mend : jammed -> empty"),
+                new Flaw(
+                        "a repair that need not come",
+                        DELIVERS,
+                        PACK,
+                        jam + "  anytime transition mend : jammed -> empty"),
                 new Flaw("a time lock", STOPS, PACK, jam + "  transition spin : jammed -> jammed"),
                 new Flaw(
                         "a buffer that jams only when it is full",
@@ -148,8 +154,11 @@ class ProgressLemmasTest {
                         "a fair step that only a fault forces",
                         STOPS,
                         PACK,
-                        "anytime " + neverPacks + "  rare pack  place bell = 1  transition ring : bell -> bell on pack  fair ring"),
-                new Flaw("a path that leaves the states before its goal", "AG (in Run implies E[b[1].stock U packer.full])"),
+                        "anytime " + neverPacks
+                                + "  rare pack  place bell = 1  transition ring : bell -> bell on pack  fair ring"),
+                new Flaw(
+                        "a path that leaves the states before its goal",
+                        "AG (in Run implies E[b[1].stock U packer.full])"),
                 new Flaw("a switch that opens to somewhere else", "EF in Trip", AGAIN, trip + AGAIN),
                 new Flaw(
                         "a mode without that switch",

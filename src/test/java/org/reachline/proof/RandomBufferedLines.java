@@ -115,9 +115,8 @@ final class RandomBufferedLines {
         addStation("b" + index, "Buffer" + index, "b%d.stock < %d".formatted(index, dice.chance(0.7) ? out : 1));
     }
 
-    /** It takes from one buffer and gives to another. */
+    /** It takes from one buffer and gives to another. It may have an equal machine beside it. */
     private void addMachine(int index, int from, int to, boolean hasCrane) {
-        String name = "m" + index;
         boolean lifts = hasCrane && dice.chance(0.7);
         List<String> needs = new ArrayList<>();
         if (from != OUTSIDE) {
@@ -150,7 +149,14 @@ final class RandomBufferedLines {
                         work,
                         to == OUTSIDE ? "" : "when free",
                         mishap(work)));
-        addStation(name, "Machine" + index, name + ".m.idle");
+        wireMachine("m" + index, index, from, to, lifts);
+        if (dice.chance(0.15)) {
+            wireMachine("twin" + index, index, from, to, lifts);
+        }
+    }
+
+    private void wireMachine(String name, int module, int from, int to, boolean lifts) {
+        addStation(name, "Machine" + module, name + ".m.idle");
         wiring.append("  connect button.pressed -> %s.stop\n".formatted(name));
         if (from != OUTSIDE) {
             wiring.append(

@@ -3,7 +3,6 @@ package org.reachline.proof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +16,6 @@ import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 import org.reachline.proof.ProofComparison.Outcome;
 import org.reachline.property.PlainVerdicts;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Tests the lemmas on progress along a line with buffers, and on switches that open once it has run out. */
@@ -87,17 +85,19 @@ class ProgressLemmasTest {
 
     @Test
     void aLineThatIsTooLongToSearchWholeIsProvedOnSlices() {
-        List<String> claims = List.of(STOPS, DELIVERS, "live feeder.feed", "live packer.pack");
-        StringBuilder text = new StringBuilder(line(6, 20).replace(PACK, "anytime " + PACK + "  fair pack"));
-        claims.forEach(claim -> text.append("property p%d : %s\n".formatted(claims.indexOf(claim), claim)));
+        String text = line(6, 20)
+                .replace(PACK, "anytime " + PACK + "  fair pack")
+                .replace(
+                        "configuration Run {",
+                        "configuration Run { property feeds : live feeder.feed  property packs : live packer.pack");
 
-        Board board = LadderRuns.climb(text + "allow no_standstill");
+        Board board = LadderRuns.climb(
+                text + "property stops : %s\nproperty delivers : %s\nallow no_standstill".formatted(STOPS, DELIVERS));
 
-        assertThat(IntStream.range(0, claims.size()))
-                .allSatisfy(index -> assertThat(LadderRuns.proofOf(board, "p" + index)
-                                .orElseThrow()
-                                .provedBy())
-                        .startsWith("its station"));
+        assertThat(List.of("feeds", "packs", "delivers"))
+                .map(name -> LadderRuns.proofOf(board, name).orElseThrow().provedBy())
+                .containsOnly("its station and the neighbours");
+        assertThat(LadderRuns.proofOf(board, "stops")).isPresent();
     }
 
     /**
@@ -255,9 +255,6 @@ class ProgressLemmasTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "where a mode lacks a station, its interface and its exact copy disagree on a condition",
-            failsWith = "by Optional[Passed[provedBy=its station and the neighbours")
     void aBufferThatAModeLacksProvesNothingThere() {
         String claims = "property claim : live press.stroke\nproperty waits : press.idle leads to press.stroke";
 

@@ -103,6 +103,23 @@ final class StoreHandOverTest {
     }
 
     @Test
+    void aLeavingNodeAwaitsAStayingOneThatIsSilentForAWhile() throws InterruptedException {
+        startWithValues(1);
+        ReplicatedStore leaving = stores.get(peers.getFirst());
+        start(1);
+        peers.removeFirst();
+        network.isolate(peers.getFirst().name());
+
+        leaving.beginToLeave();
+        // An offer is given up after 2 s.
+        Thread.sleep(Duration.ofSeconds(3));
+        network.heal();
+        await(Duration.ZERO, _ -> leaving.isHandedOver());
+
+        assertThat(indexes()).allSatisfy(index -> assertThat(holders(index)).isNotEmpty());
+    }
+
+    @Test
     void valuesGetTheirSecondCopyAgainAfterEachLoss() throws InterruptedException {
         startWithValues(6);
 

@@ -160,13 +160,14 @@ final class ClusterCommand {
                     "no node named %s is up, so none was drained; these are: %s",
                     name,
                     Wording.some(up)));
+            checkArgument(!status.worksOnlyOn(names), "no node would be left to take work, so none was drained");
             Set<String> full = new LinkedHashSet<>(names);
             while (!full.isEmpty()) {
                 for (String name : List.copyOf(full)) {
                     if (client.drain(name)) {
                         full.remove(name);
                         out().println(name + " is empty"
-                                + (status.catalog().contains(name)
+                                + (client.status().catalog().contains(name)
                                         ? ", but is still a member of the catalog."
                                         : ", and can be stopped."));
                     }

@@ -1,6 +1,7 @@
 package org.reachline.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,15 @@ public record ClusterStatus(
         down = Objects.requireNonNullElse(down, List.of());
         broken = Objects.requireNonNullElse(broken, List.of());
         leftovers = Objects.requireNonNullElse(leftovers, List.of());
+    }
+
+    /** Whether all jobs would wait for ever if these nodes were drained too. */
+    public boolean worksOnlyOn(Collection<String> names) {
+        List<String> working = nodes.stream()
+                .filter(node -> !node.draining())
+                .map(node -> node.peer().name())
+                .toList();
+        return !working.isEmpty() && names.containsAll(working);
     }
 
     /**

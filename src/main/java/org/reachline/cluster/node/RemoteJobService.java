@@ -177,6 +177,9 @@ final class RemoteJobService implements JobService {
                     .filter(one -> one.peer().name().equals(name))
                     .findFirst()
                     .orElseThrow(() -> new ConflictException("no node of that name is up; 'status' lists the nodes"));
+            if (status.worksOnlyOn(List.of(name))) {
+                throw new ConflictException(name + " is the last node that takes work, so it is not drained");
+            }
             // Until the leader knows, it may give more work to a node that is empty.
             return sendTo(
                             node.peer(),

@@ -5,13 +5,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
-import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Submitter;
 import org.reachline.cli.checking.Variant;
@@ -35,12 +32,6 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "submit", description = "Submit models to a cluster, and print each job's id once the job is durable.")
 final class SubmitCommand implements Callable<Integer> {
-    /** To read models with so many elements in all takes about a second. A whole night would take ten times as long as to submit it. */
-    private static final long MOST_READ_ELEMENTS = 400_000;
-
-    private final AtomicLong readElements = new AtomicLong();
-    private final AtomicInteger unreadModels = new AtomicInteger();
-
     @Spec
     private CommandSpec spec;
 
@@ -70,12 +61,6 @@ final class SubmitCommand implements Callable<Integer> {
             for (CompletableFuture<Result> receipt : receipts) {
                 exitCode = Math.max(exitCode, print(receipt.join()));
             }
-            if (unreadModels.get() > 0) {
-                spec.commandLine()
-                        .getErr()
-                        .println("reachline: %s submitted without a look for mistakes; 'result' will tell of any"
-                                .formatted(Wording.count(unreadModels.get(), "model")));
-            }
             return exitCode;
         }
     }
@@ -103,27 +88,16 @@ final class SubmitCommand implements Callable<Integer> {
         return receipt.status() == Status.QUEUED ? ExitCode.CLEAN : ExitCode.of(receipt);
     }
 
-    /** Nobody waits for the result, so a mistake is also told now, in as many models as are quick to read. */
-    private Result receipt(String model, Submitter.Submitted submitted) {
+    /** Nobody waits for the result, so a mistake is also told now. */
+    private static Result receipt(String model, Submitter.Submitted submitted) {
         try {
-            if (readElements.get() < MOST_READ_ELEMENTS) {
-                new JobBudget().run(() -> read(submitted));
-            } else {
-                unreadModels.incrementAndGet();
-            }
+            var _ = new JobBudget()
+                    .call(() -> ModelReader.parse(submitted.sources().unpack()));
         } catch (ModelException mistake) {
             return CommandFailures.asResult(model, submitted.job(), mistake);
         } catch (NoVerdictException | OutOfMemoryError | StackOverflowError _) {
             // This machine is too small to read the model. The job exists, and its result will tell.
         }
         return new Result.Pending(model, submitted.job(), Status.QUEUED, Progress.NONE);
-    }
-
-    private void read(Submitter.Submitted submitted) {
-        try {
-            var _ = ModelReader.parse(submitted.sources().unpack());
-        } finally {
-            readElements.addAndGet(JobBudget.spentSoFar());
-        }
     }
 }

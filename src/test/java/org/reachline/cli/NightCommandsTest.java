@@ -102,7 +102,21 @@ class NightCommandsTest {
     }
 
     @Test
-    void aLargeSubmissionTellsOfAnEarlyMistakeAndSaysHowManyModelsItHasNotRead() throws IOException {
+    void theLastNodeThatTakesWorkIsNotDrained() throws IOException {
+        assertThat(CommandRun.of("cluster", "drain", "worker", "member", "--cluster", file).expect(2).err())
+                .contains("no node would be left");
+        assertThat(run("status").out()).doesNotContain("draining");
+
+        CommandRun.of("cluster", "drain", "worker", "--cluster", file).expect(0);
+        try (ClusterClient operator = new ClusterClient(ClusterFile.read(file))) {
+            assertThatThrownBy(() -> operator.drain("member")).hasMessageContaining("the last node");
+        }
+
+        assertThat(check(PUSHER).status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void aLargeSubmissionNamesAMistakeInItsLastModel() throws IOException {
         Path broken = Files.writeString(folder.resolve("broken.tnces"), "configuration C { instance m : Missing }");
         Path wide = Files.writeString(
                 folder.resolve("wide.tnces"),
@@ -110,12 +124,12 @@ class NightCommandsTest {
 
         CommandRun submitted = run(
                         "submit",
-                        Stream.concat(Stream.of(broken), Collections.nCopies(200, wide).stream())
+                        Stream.concat(Collections.nCopies(100, wide).stream(), Stream.of(broken))
                                 .toArray())
                 .expect(2);
 
-        assertThat(submitted.out().lines()).hasSize(201);
-        assertThat(submitted.err()).contains("Missing", "models submitted without a look for mistakes");
+        assertThat(submitted.out().lines()).hasSize(101);
+        assertThat(submitted.err()).contains("broken.tnces", "Missing");
     }
 
     private Result.Judged check(String model) {

@@ -34,8 +34,8 @@ public record ClusterStatus(
         leftovers = Objects.requireNonNullElse(leftovers, List.of());
     }
 
-    /** Whether all jobs would wait for ever if these nodes were drained too. */
-    public boolean worksOnlyOn(Collection<String> names) {
+    /** Whether all jobs would wait for ever if the nodes of these names were drained too. */
+    public static boolean worksOnlyOn(Collection<String> names, List<NodeStatus> nodes) {
         List<String> working = nodes.stream()
                 .filter(node -> !node.draining())
                 .map(node -> node.peer().name())

@@ -56,7 +56,7 @@ class NightCommandsTest {
                 node.jobs(), cluster.credentials(), new InetSocketAddress(member.host(), ClusterFile.apiPort(member)));
         parts.register(server::close);
         worker = start(cluster, new Peer("worker", "127.0.0.1", ReservedPorts.take(2), "there"));
-        while (!run("status").expect(0).out().contains("worker")) {
+        while (run("status").expect(0).out().lines().filter(line -> line.contains("0 of 1 ")).count() < 2) {
             Thread.sleep(50);
         }
     }

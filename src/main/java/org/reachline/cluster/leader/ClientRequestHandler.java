@@ -188,6 +188,31 @@ public final class ClientRequestHandler {
                 leftovers.get()));
     }
 
+    /** Fails unless the node is up, and another would be left to take work. */
+    public CompletableFuture<ClusterStatus.NodeStatus> nodeToDrain(String name) {
+        return confirmed(() -> {
+            List<ClusterStatus.NodeStatus> nodes = scheduler.nodes();
+            ClusterStatus.NodeStatus node = nodes.stream()
+                    .filter(one -> one.peer().name().equals(name))
+                    .findFirst()
+                    .orElse(null);
+            if (node != null && !ClusterStatus.worksOnlyOn(List.of(name), nodes)) {
+                return node;
+            }
+            requireSettled();
+            throw new ConflictException(
+                    node == null
+                            ? "no node of that name is up; 'status' lists the nodes"
+                            : name + " is the last node that takes work, so it is not drained");
+        });
+    }
+
+    private void requireSettled() {
+        if (!scheduler.settled()) {
+            throw new UnavailableException("the nodes are still joining a new leader");
+        }
+    }
+
     private void admit(LedgerEntry entry) {
         if (scheduler.admit(entry)) {
             onAdmission.run();
@@ -247,9 +272,7 @@ public final class ClientRequestHandler {
                 ? 0
                 : scheduler.nodes().stream().filter(node -> !node.draining()).count();
         if (spread > nodes) {
-            if (!scheduler.settled()) {
-                throw new UnavailableException("the nodes are still joining a new leader");
-            }
+            requireSettled();
             String cause = "--spread " + spread + " needs that many nodes, and " + nodes + " are up";
             boolean mayComeBack =
                     spread <= nodes + lost.list().size() || lead.environment().nowMillis() < knowsAllNodesAtMillis;

@@ -43,6 +43,8 @@ sealed interface ClientRequest {
 
     record GetStatus() implements ClientRequest {}
 
+    record GetNodeToDrain(String name) implements ClientRequest {}
+
     record GetMetrics() implements ClientRequest {}
 
     /** Any node answers this itself, with whether it is empty. */

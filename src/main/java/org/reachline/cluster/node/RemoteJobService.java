@@ -172,14 +172,7 @@ final class RemoteJobService implements JobService {
 
     @Override
     public CompletableFuture<Boolean> drain(String name) {
-        return status().thenCompose(status -> {
-            ClusterStatus.NodeStatus node = status.nodes().stream()
-                    .filter(one -> one.peer().name().equals(name))
-                    .findFirst()
-                    .orElseThrow(() -> new ConflictException("no node of that name is up; 'status' lists the nodes"));
-            if (status.worksOnlyOn(List.of(name))) {
-                throw new ConflictException(name + " is the last node that takes work, so it is not drained");
-            }
+        return call(new ClientRequest.GetNodeToDrain(name), ClusterStatus.NodeStatus.class).thenCompose(node -> {
             // Until the leader knows, it may give more work to a node that is empty.
             return sendTo(
                             node.peer(),

@@ -85,6 +85,7 @@ final class RequestServer {
             case ClientRequest.AdmitToken(String digest) ->
                 inTime(term().leader().tokens().admitsToken(digest));
             case ClientRequest.GetStatus _ -> atDesk(ClientRequestHandler::status);
+            case ClientRequest.GetNodeToDrain(String name) -> atDesk(desk -> desk.nodeToDrain(name));
             case ClientRequest.GetMetrics _ ->
                 CompletableFuture.completedFuture(term().meters().scrape());
             case ClientRequest.Drain _ -> CompletableFuture.completedFuture(roles.drain());

@@ -1,11 +1,14 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.model.task.CheckOptions;
 
@@ -68,6 +71,23 @@ class DrainTest {
         assertThat(cluster.ask(ClientRequestHandler::status).nodes())
                 .hasSize(4)
                 .noneMatch(ClusterStatus.NodeStatus::draining);
+    }
+
+    @Test
+    void aNodeThatHasYetToJoinANewLeaderIsAskedForAgainAndNotCalledDown() {
+        Simulation cluster = Simulation.settled(5);
+        SimulatedNode late = cluster.nodes.getLast();
+        String name = cluster.ask(ClientRequestHandler::status).nodes().getLast().peer().name();
+        SimulatedNode former = cluster.node(cluster.catalog.leader());
+        late.stop();
+        former.restart();
+        assertThat(cluster.time.runUntil(() -> cluster.nodes.subList(0, 3).stream().anyMatch(node -> node.life().roles.term().isPresent()), 10_000)).isTrue();
+
+        assertThatThrownBy(() -> cluster.ask(desk -> desk.nodeToDrain(name)))
+                .hasCauseInstanceOf(UnavailableException.class);
+        cluster.time.pass(60_000);
+        assertThatThrownBy(() -> cluster.ask(desk -> desk.nodeToDrain(name)))
+                .hasCauseInstanceOf(ConflictException.class);
     }
 
     @Test

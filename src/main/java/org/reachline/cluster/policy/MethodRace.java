@@ -32,6 +32,14 @@ public final class MethodRace {
     /** Most counts end sooner, and the first composition has then had its own trials of other orders. */
     private static final long LEAST_MILLIS_FOR_COUNTING_HELP = 10_000;
 
+    /**
+     * In a cold process a first, short composition may be given up before it has shown any of its states. Its next turn would come only after
+     * a search of about a minute. So once the search has had this long, it is tried again.
+     */
+    private static final long SECOND_TRIAL_MILLIS = 8_000;
+
+    private static final long MOST_SHORT_TRIAL_MILLIS = 2_000;
+
     private final int claims;
     private final SearchCost search = new SearchCost();
     private MethodPolicy policy;
@@ -43,6 +51,7 @@ public final class MethodRace {
     private boolean searchHasYielded;
     private boolean compositionIsBehind;
     private long givenUpMillis;
+    private boolean hadSecondTrial;
     private long idleMillis;
     private boolean judging;
 
@@ -99,6 +108,10 @@ public final class MethodRace {
     /** Returns what the run in each {@link RunRole#lane} is entitled to. If none is due, and none is under way, the task has no answer. */
     public List<Entitlement> decide(Set<Circumstance> circumstances, int idleCores) {
         RaceStanding standing = search.against(composed);
+        if (!hadSecondTrial && standing.searchedMillis() >= SECOND_TRIAL_MILLIS) {
+            hadSecondTrial = true;
+            givenUpMillis = givenUpMillis < MOST_SHORT_TRIAL_MILLIS ? 0 : givenUpMillis;
+        }
         boolean roomForOne = circumstances.contains(Circumstance.ROOM_FOR_ONE);
         boolean mayCompose = !circumstances.contains(Circumstance.COMPOSITION_FAILED);
         boolean maySearch = !circumstances.contains(Circumstance.SEARCH_FAILED);

@@ -99,6 +99,26 @@ final class MethodRaceTest {
     }
 
     @Test
+    void aCompositionThatShowedNothingInAColdProcessSoonHasAnotherTrial() {
+        MethodRace race = new MethodRace(new RaceTerms(true, 1, null));
+        race.decide(Set.of(), 0);
+        race.observe(Progress.NONE, 0, composition(800, 0, false), 0, 800);
+        race.observe(Progress.NONE, 0, composition(1_250, 25, false), 0, 450);
+        long searched = 0;
+        while (race.decide(Set.of(), 0).get(COMPOSITION) != Entitlement.DUE) {
+            searched += 100;
+            race.observe(
+                    new Progress(1_000 * searched, 1, Progress.Phase.SEARCHING, searched, 1, 0),
+                    1,
+                    Optional.empty(),
+                    0,
+                    100);
+        }
+
+        assertThat(searched).isBetween(1_000L, 10_000L);
+    }
+
+    @Test
     void aLineThatWasSearchedIsOnlySearched() {
         assertThat(new Race(1e8, 30_000, 3_000).cost(new Forecast(false, 1_500, 20)))
                 .isEqualTo(3_000);

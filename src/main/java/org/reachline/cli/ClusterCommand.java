@@ -160,7 +160,9 @@ final class ClusterCommand {
                     "no node named %s is up, so none was drained; these are: %s",
                     name,
                     Wording.some(up)));
-            checkArgument(!ClusterStatus.worksOnlyOn(names, status.nodes()), "no node would be left to take work, so none was drained");
+            checkArgument(
+                    !ClusterStatus.worksOnlyOn(names, status.nodes()),
+                    "no node would be left to take work, so none was drained");
             Set<String> full = new LinkedHashSet<>(names);
             while (!full.isEmpty()) {
                 for (String name : List.copyOf(full)) {

@@ -56,7 +56,13 @@ class NightCommandsTest {
                 node.jobs(), cluster.credentials(), new InetSocketAddress(member.host(), ClusterFile.apiPort(member)));
         parts.register(server::close);
         worker = start(cluster, new Peer("worker", "127.0.0.1", ReservedPorts.take(2), "there"));
-        while (run("status").expect(0).out().lines().filter(line -> line.contains("0 of 1 ")).count() < 2) {
+        while (run("status")
+                        .expect(0)
+                        .out()
+                        .lines()
+                        .filter(line -> line.contains("0 of 1 "))
+                        .count()
+                < 2) {
             Thread.sleep(50);
         }
     }
@@ -103,7 +109,9 @@ class NightCommandsTest {
 
     @Test
     void theLastNodeThatTakesWorkIsNotDrained() throws IOException {
-        assertThat(CommandRun.of("cluster", "drain", "worker", "member", "--cluster", file).expect(2).err())
+        assertThat(CommandRun.of("cluster", "drain", "worker", "member", "--cluster", file)
+                        .expect(2)
+                        .err())
                 .contains("no node would be left");
         assertThat(run("status").out()).doesNotContain("draining");
 

@@ -8,11 +8,15 @@ import org.reachline.model.task.Estimate;
  *
  * @param timed whether it has clocks, so that a search handles many states at a time
  * @param forecast null unless a similar task has been answered
- * @param line is the same for most revisions of a production line, and seldom for others; 0 if it is not known
+ * @param line null if it is not known
  */
-public record RaceTerms(boolean timed, int claims, @Nullable Forecast forecast, long line) {
+public record RaceTerms(
+        boolean timed,
+        int claims,
+        @Nullable Forecast forecast,
+        @Nullable LineShape line) {
     public RaceTerms(boolean timed, int claims, @Nullable Forecast forecast) {
-        this(timed, claims, forecast, 0);
+        this(timed, claims, forecast, null);
     }
 
     public RaceTerms expecting(Forecast similar) {

@@ -57,9 +57,8 @@ record TaskProfile(long outline, long clockRange, List<Integer> parts, int claim
                 .sum();
     }
 
-    /** Returns a hash of the outline, and of the orders of magnitude of the clocks and of the task's bytes. */
-    long line(int taskBytes) {
-        return Hashes.of(outline, Hashes.of(Long.highestOneBit(clockRange), Integer.highestOneBit(taskBytes)));
+    LineShape line(int taskBytes) {
+        return new LineShape(outline, clockRange, taskBytes, claims);
     }
 
     /** Adds how much their numbers of claims differ, which can change the cost tenfold, and the better method. Ten times as many add 0.2. */

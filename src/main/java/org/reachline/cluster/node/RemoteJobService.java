@@ -15,7 +15,6 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterStatus;
-import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -172,16 +171,17 @@ final class RemoteJobService implements JobService {
 
     @Override
     public CompletableFuture<Boolean> drain(String name) {
-        return call(new ClientRequest.GetNodeToDrain(name), ClusterStatus.NodeStatus.class).thenCompose(node -> {
-            // Until the leader knows, it may give more work to a node that is empty.
-            return sendTo(
-                            node.peer(),
-                            "the node",
-                            new ClientRequest.Drain(),
-                            Duration.ZERO,
-                            response -> response.value(Boolean.class))
-                    .thenApply(empty -> empty && node.draining() && node.busyThreads() == 0);
-        });
+        return call(new ClientRequest.GetNodeToDrain(name), ClusterStatus.NodeStatus.class)
+                .thenCompose(node -> {
+                    // Until the leader knows, it may give more work to a node that is empty.
+                    return sendTo(
+                                    node.peer(),
+                                    "the node",
+                                    new ClientRequest.Drain(),
+                                    Duration.ZERO,
+                                    response -> response.value(Boolean.class))
+                            .thenApply(empty -> empty && node.draining() && node.busyThreads() == 0);
+                });
     }
 
     @Override

@@ -2,9 +2,11 @@ package org.reachline.cluster.schedule;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.LineShape;
 import org.reachline.check.plan.RaceTerms;
 
 /**
@@ -18,33 +20,47 @@ final class LineForecasts {
     private static final long LEAST_TELLING_MILLIS = 1_000;
 
     private static final class Line {
+        /** That of its first task. */
+        final LineShape shape;
+
         final Set<AwaitedTask> tasks = new LinkedHashSet<>();
 
         /** About the most processor time that one of them has had. */
         long longestMillis;
+
+        Line(LineShape shape) {
+            this.shape = shape;
+        }
     }
 
-    private final Map<Long, Line> lines = new HashMap<>();
+    private final Set<Line> lines = new LinkedHashSet<>();
+    private final Map<AwaitedTask, Line> byTask = new HashMap<>();
 
     void add(AwaitedTask task) {
         RaceTerms terms = task.spec.race();
-        if (terms != null && terms.forecast() == null && terms.line() != 0) {
-            Line line = lines.computeIfAbsent(terms.line(), _ -> new Line());
+        LineShape shape = terms == null || terms.forecast() != null ? null : terms.line();
+        if (shape != null) {
+            Line line = lines.stream()
+                    .filter(known -> known.shape.resembles(shape))
+                    .findFirst()
+                    .orElseGet(() -> new Line(shape));
+            lines.add(line);
             line.tasks.add(task);
+            byTask.put(task, line);
             warn(task, line.longestMillis);
         }
     }
 
     void remove(AwaitedTask task) {
-        lines.computeIfPresent(lineOf(task), (_, line) -> {
-            line.tasks.remove(task);
-            return line.tasks.isEmpty() ? null : line;
-        });
+        Line line = byTask.remove(task);
+        if (line != null && line.tasks.remove(task) && line.tasks.isEmpty()) {
+            lines.remove(line);
+        }
     }
 
     /** Takes the processor time that a task has had so far. Those that have not begun are expected to need as much. */
     void noteProgress(AwaitedTask task, long cpuMillis) {
-        Line line = lines.get(lineOf(task));
+        Line line = byTask.get(task);
         if (line != null && cpuMillis > Math.max(LEAST_TELLING_MILLIS, 2 * line.longestMillis)) {
             line.longestMillis = cpuMillis;
             line.tasks.forEach(other -> warn(other, cpuMillis));
@@ -53,9 +69,12 @@ final class LineForecasts {
 
     /** Takes what a task took, as the forecast of the others. */
     void noteAnswer(AwaitedTask task, Forecast took) {
-        Line line = took.cpuMillis() < LEAST_TELLING_MILLIS ? null : lines.remove(lineOf(task));
-        if (line != null) {
-            line.tasks.forEach(other -> other.expect(took));
+        Line line = byTask.get(task);
+        if (line != null && took.cpuMillis() >= LEAST_TELLING_MILLIS) {
+            for (AwaitedTask other : List.copyOf(line.tasks)) {
+                other.expect(took);
+                remove(other);
+            }
         }
     }
 
@@ -64,10 +83,5 @@ final class LineForecasts {
         if (!task.begun && task.spec.options().timeLimitMillis() == 0) {
             task.expectAtLeast(millis);
         }
-    }
-
-    private static long lineOf(AwaitedTask task) {
-        RaceTerms terms = task.spec.race();
-        return terms == null ? 0 : terms.line();
     }
 }

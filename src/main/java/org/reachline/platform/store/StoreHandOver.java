@@ -57,7 +57,10 @@ final class StoreHandOver {
         // While this node is in the layout, the leader has yet to name those that take its place. A silent
         // node may only be busy, so it is awaited until the leader gives it up.
         boolean hopeless = !layout.has(nodes.self())
-                && values.stream().allMatch(value -> layout.choose(value.name(), unfit::contains).holders().isEmpty());
+                && values.stream()
+                        .allMatch(value -> layout.choose(value.name(), unfit::contains)
+                                .holders()
+                                .isEmpty());
         return open.isEmpty() || (hopeless && !values.isEmpty());
     }
 

@@ -77,11 +77,19 @@ class DrainTest {
     void aNodeThatHasYetToJoinANewLeaderIsAskedForAgainAndNotCalledDown() {
         Simulation cluster = Simulation.settled(5);
         SimulatedNode late = cluster.nodes.getLast();
-        String name = cluster.ask(ClientRequestHandler::status).nodes().getLast().peer().name();
+        String name = cluster.ask(ClientRequestHandler::status)
+                .nodes()
+                .getLast()
+                .peer()
+                .name();
         SimulatedNode former = cluster.node(cluster.catalog.leader());
         late.stop();
         former.restart();
-        assertThat(cluster.time.runUntil(() -> cluster.nodes.subList(0, 3).stream().anyMatch(node -> node.life().roles.term().isPresent()), 10_000)).isTrue();
+        assertThat(cluster.time.runUntil(
+                        () -> cluster.nodes.subList(0, 3).stream()
+                                .anyMatch(node -> node.life().roles.term().isPresent()),
+                        10_000))
+                .isTrue();
 
         assertThatThrownBy(() -> cluster.ask(desk -> desk.nodeToDrain(name)))
                 .hasCauseInstanceOf(UnavailableException.class);

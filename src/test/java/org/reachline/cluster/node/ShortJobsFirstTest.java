@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.check.plan.LineShape;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.model.task.CheckOptions;
 
@@ -33,7 +34,7 @@ class ShortJobsFirstTest {
     @Test
     void revisionsWithoutAForecastDoNotShareCoresOnceOneOfTheirLineHasProvedLong() {
         cluster.racing = true;
-        cluster.line = 7;
+        cluster.line = new LineShape(7, 100, 1_000, 3);
         cluster.time.pass(3_000);
         IntStream.range(0, 24)
                 .forEach(id -> cluster.submit(

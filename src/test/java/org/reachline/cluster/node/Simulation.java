@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.reachline.check.plan.LineShape;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -76,8 +77,8 @@ final class Simulation {
     /** Whether either method may answer a task that has a time to compose. Otherwise it composes first and searches then. */
     boolean racing;
 
-    /** The production line of all tasks that race, or 0 if that is not known. */
-    long line;
+    /** The production line of all tasks that race, or null if that is not known. */
+    LineShape line;
 
     /** Whether a task that only composes stands for the deciders, which use all their cores on the first node. */
     boolean deciding;

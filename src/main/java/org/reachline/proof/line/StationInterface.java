@@ -15,7 +15,9 @@ public record StationInterface(Boundary boundary, Automaton automaton, Map<Integ
         return automaton.modes().get(requireNonNull(partOfMode.get(mode)));
     }
 
-    /** Whether some event that it takes makes it send one. */
+    public StationInterface withSlack() { return new StationInterface(boundary, automaton.withSlack(), partOfMode); }
+
+ /** Whether some event that it takes makes it send one. */
     public boolean relaysEvents() {
         int firstOutput = boundary.inputs().size() + boundary.tracked().size();
         return automaton.modes().stream()

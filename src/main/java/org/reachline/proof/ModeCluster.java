@@ -206,7 +206,7 @@ final class ModeCluster {
         rung.stations().stream()
                 .filter(station -> !rung.exact().get(station))
                 .forEach(station -> interfaceOf(boundaries.get(station).showing(reads, line), granted)
-                        .ifPresent(face -> faces.put(station, rung.slack() ? face.withSlack() : face)));
+                        .ifPresent(face -> faces.put(station, face)));
         faces.keySet().forEach(exact::clear);
         if (faces.values().stream().anyMatch(StationInterface::relaysEvents)
                 && new CoverBuilder(line, boundaries, modes, exact, faces, granted).hasEdgesThatForceEachOther()) {

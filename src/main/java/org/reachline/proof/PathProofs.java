@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,10 +45,11 @@ final class PathProofs {
         this.effort = effort;
     }
 
-    /** One search of the line answers all goals. One with slack serves later revisions too, and comes first. */
+    /** One search of the line answers all goals. */
     void proveTogether() {
         cluster.rungs.lines(new BitSet(), effort).stream()
-                .limit(1).flatMap(line -> Stream.of(line.withSlack(), line)).forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
+                .limit(1)
+                .forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
     }
 
     /** Returns pieces of work that can be done at once, for the goals that are still wanted. */

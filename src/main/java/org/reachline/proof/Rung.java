@@ -10,19 +10,10 @@ import java.util.BitSet;
  * @param stations all that are there. The others of them are there as their interfaces, unless those are too large.
  * @param mostZones of one marking, before they become a hull
  * @param mostWork the budget of one search
- * @param slack whether the interfaces' times are rounded outwards
  */
-record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork, boolean slack) {
-    Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
-        this(words, exact, stations, mostZones, mostWork, false);
-    }
-
-    Rung withSlack() {
-        return new Rung(words, exact, stations, mostZones, mostWork, true);
-    }
-
+record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mostWork) {
     Rung withZones(int most) {
-        return new Rung(words, exact, stations, most, mostWork, slack);
+        return new Rung(words, exact, stations, most, mostWork);
     }
 
     /** Whether it is one of the last, which give up no more than they must. */

@@ -19,8 +19,6 @@ public record Automaton(List<BitSet> phases, BitSet restarting, List<Part> modes
     /** The cap of a phase that the station is never in. */
     public static final int ABSENT = -1;
 
- private static final int DIGITS = 3;
-
     /**
      * What the station does in one mode.
      *
@@ -34,29 +32,6 @@ public record Automaton(List<BitSet> phases, BitSet restarting, List<Part> modes
 
     /** How a step starts within the station, and all signals that it has. */
     public record Label(Start start, BitSet signals) {}
-
-    /**
-     * Returns an automaton with all runs of this one, whose times are rounded outwards to a few binary digits. A small change of a delay mostly
-     * leaves that as it is.
-     */
-    public Automaton withSlack() {
-        return PhaseMerger.merge(new Automaton(phases, restarting, modes.stream()
-                .map(part -> new Part(
-                        part.declared,
-                        part.caps.stream().map(Automaton::roundedUp).toList(),
-                        part.arcs.stream()
-                                .map(arc -> new Arc(arc.source, arc.target, arc.label, arc.earliest - arc.earliest % stepAt(arc.earliest), roundedUp(arc.latest), arc.isIdle))
-                                .toList()))
-                .toList()));
-    }
-
-    private static int roundedUp(int time) {
-        return time == ABSENT || time >= CoverNet.LONGEST_TIME / 2 ? time : Math.ceilDiv(time, stepAt(time)) * stepAt(time);
-    }
-
-    private static int stepAt(int time) {
-        return Math.max(1, Integer.highestOneBit(time) >> (DIGITS - 1));
-    }
 
     public boolean hasIdleArcs() {
         return modes.stream().flatMap(part -> part.arcs.stream()).anyMatch(Arc::isIdle);

@@ -15,9 +15,7 @@ public record StationInterface(Boundary boundary, Automaton automaton, Map<Integ
         return automaton.modes().get(requireNonNull(partOfMode.get(mode)));
     }
 
-    public StationInterface withSlack() { return new StationInterface(boundary, automaton.withSlack(), partOfMode); }
-
- /** Whether some event that it takes makes it send one. */
+    /** Whether some event that it takes makes it send one. */
     public boolean relaysEvents() {
         int firstOutput = boundary.inputs().size() + boundary.tracked().size();
         return automaton.modes().stream()

@@ -245,8 +245,10 @@ final class ModeCluster {
                     LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()
                             .filter(mode -> line.mode(mode).stations().intersects(alone))
-                            .forEach(mode -> board.noteReuse(
-                                    mode, source.boundary.station().name(), solved.fromStore()));
+                            .forEach(mode -> source.boundary
+                                    .station()
+                                    .instances()
+                                    .forEach(instance -> board.noteReuse(mode, instance, solved.fromStore())));
                     return new StationInterface(source.boundary, solved.answer(), cover.modeOf());
                 });
     }

@@ -93,6 +93,16 @@ final class PathProofs {
         if (cluster.graph.timed || cluster.graph.stations.cardinality() > 1) {
             cluster.graph.stations.stream().forEach(station -> attempt(alone(station), builtIn, Reads.NOTHING));
         }
+        if (effort.hasLemmas()) {
+            cluster.graph.stations.stream()
+                    .forEach(station -> attempt(withThoseItReads(station), builtIn, Reads.NOTHING));
+        }
+    }
+
+    private Rung withThoseItReads(int station) {
+        BitSet own = StationGraph.only(station);
+        BitSet slice = StationGraph.union(cluster.graph.freezing, cluster.graph.withThoseReadBy(own));
+        return cluster.rungs.rung("one station and the neighbours", own, slice, 1, effort.sliceWork);
     }
 
     private Rung alone(int station) {

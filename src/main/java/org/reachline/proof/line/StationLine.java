@@ -20,7 +20,7 @@ import org.reachline.proof.cover.Logic;
 
 /** A whole model as stations, whose places have the same numbers in all modes. Immutable. */
 public final class StationLine {
-    private static final int MANY_TOKENS = 3;
+    static final int MANY_TOKENS = 3;
 
     private final Model model;
     private final List<Station> stations;
@@ -37,8 +37,7 @@ public final class StationLine {
     public StationLine(Model model) {
         this.model = model;
         StationFinder finder = new StationFinder(model);
-        List<List<StationFinder.Members>> members =
-                model.configurations().stream().map(finder::membersOf).toList();
+        List<List<StationFinder.Members>> members = finder.members;
         stations = List.copyOf(finder.stations);
         stationOfPlace = new int[stations.isEmpty() ? 0 : stations.getLast().endPlace()];
         stations.forEach(own -> Arrays.fill(stationOfPlace, own.firstPlace(), own.endPlace(), own.index()));

@@ -24,7 +24,11 @@ final class SleepingNode implements EventLoop.Handler, AutoCloseable {
 
     SleepingNode(ClusterFile cluster, int port) throws IOException {
         // On a machine of its own, the leader would try to make it a member of the catalog.
-        Peer self = new Peer("sleeper-" + port, "127.0.0.1", port, cluster.catalog().getFirst().machine());
+        Peer self = new Peer(
+                "sleeper-" + port,
+                "127.0.0.1",
+                port,
+                cluster.catalog().getFirst().machine());
         transport = new NettyTransport(self, new InetSocketAddress(self.host(), port), cluster.credentials());
         loop = new EventLoop(transport);
         Report.Hello hello = new Report.Hello(self, 1, MEMORY_BYTES, Release.version(), RetentionLedger.NOT_GIVEN);

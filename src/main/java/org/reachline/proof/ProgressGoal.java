@@ -47,10 +47,10 @@ record ProgressGoal(int station, Fires steps, LineCondition state) {
         return List.copyOf(attempts);
     }
 
-    /** Returns what a station is sure to do, although its interface cannot show that, since it hides a count or a choice. */
+    /** Returns what a station is sure to do, although its interface cannot show that, if it hides a count, a choice or a timer. */
     private static Stream<ProgressGoal> hiddenGoalsOf(int station, Set<LineCondition.Part> read, ModeCluster cluster) {
         StationGraph graph = cluster.graph;
-        if (!graph.counting.get(station) && !(graph.choosing.get(station) && graph.composite.get(station))) {
+        if (!graph.counting.get(station) && !graph.composite.get(station)) {
             return Stream.empty();
         }
         return Stream.concat(

@@ -67,13 +67,13 @@ final class RunOutProofs {
         return ceasing.values().stream().mapToLong(BitSet::cardinality).sum();
     }
 
-    /** A buffer shows that its stock runs out only if it is exact. One at a time is enough. */
+    /** A buffer shows that its stock runs out only if it is exact, and the station itself may have to be. One at a time is enough. */
     private Stream<Rung> slicesOf(int station) {
         BitSet slice = cluster.graph.withThoseReadBy(StationGraph.only(station));
         Stream<BitSet> buffers =
-                StationGraph.both(slice, cluster.graph.counting).stream().mapToObj(StationGraph::only);
+                StationGraph.union(StationGraph.only(station), StationGraph.both(slice, cluster.graph.counting)).stream().mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
-                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION));
+                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION)).distinct();
     }
 
     private void settle(int station, Rung rung, Set<LineCondition.Part> allParts) {

@@ -2,9 +2,7 @@ package org.reachline.proof;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.model.Transition;
 import org.reachline.proof.line.ModeOfLine;
@@ -17,9 +15,6 @@ final class StationGraph {
 
     /** The others that hold many tokens, as buffers and belts do. An interface forgets how many. */
     final BitSet counting = new BitSet();
-
-    /** Those with two transitions that can replace each other. An interface leaves that choice to the opponent. */
-    final BitSet choosing = new BitSet();
 
     /** Those that the guards of urgent switches read. In a slice without them, time may be frozen anywhere. */
     final BitSet freezing = new BitSet();
@@ -50,14 +45,9 @@ final class StationGraph {
 
     private void add(ModeOfLine mode) {
         stations.or(mode.stations());
-        Set<List<?>> starts = new HashSet<>();
         for (int index = 0; index < mode.stationOf().length; index++) {
             int station = mode.stationOf()[index];
             Transition transition = mode.net().transitions().get(index);
-            if (!transition.anytime()
-                    && !starts.add(List.of(transition.takes(), transition.guard(), transition.triggers()))) {
-                choosing.set(station);
-            }
             mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
             transition.triggers().stream()
                     .flatMap(List::stream)

@@ -50,10 +50,4 @@ Another model wrote a bottling line and a plating line without seeing the proofs
 
 On random lines whose verdicts the exact search knows, the search along a failed proof refuted 453 of 454 false invariants, 279 of 379 false CTL formulas and 192 of 244 false `leads to`, without the walks.
 
-## Not built
-
-- A proof is reused only if its cover is the same. An interface that lies within an earlier one could reuse more.
-- Equal stations are not treated as symmetric, so each further oven costs about six times the markings.
-- The places of a flat model are not grouped into stations.
-- The counts take no lemma from the proofs.
-- A timed `anytime` transition is never a sure option in a game.
+[Symmetry, and progress along a line](symmetry-and-progress.md) has what came after these figures.

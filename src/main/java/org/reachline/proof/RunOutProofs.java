@@ -71,9 +71,12 @@ final class RunOutProofs {
     private Stream<Rung> slicesOf(int station) {
         BitSet slice = cluster.graph.withThoseReadBy(StationGraph.only(station));
         Stream<BitSet> buffers =
-                StationGraph.union(StationGraph.only(station), StationGraph.both(slice, cluster.graph.counting)).stream().mapToObj(StationGraph::only);
+                StationGraph.union(StationGraph.only(station), StationGraph.both(slice, cluster.graph.counting))
+                        .stream()
+                        .mapToObj(StationGraph::only);
         return Stream.concat(Stream.of(new BitSet()), buffers)
-                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION)).distinct();
+                .map(exact -> cluster.rungs.rung("", exact, slice, 1, WORK_PER_STATION))
+                .distinct();
     }
 
     private void settle(int station, Rung rung, Set<LineCondition.Part> allParts) {

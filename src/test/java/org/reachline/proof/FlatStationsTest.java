@@ -52,14 +52,19 @@ class FlatStationsTest {
     void aControllerItsDriveAndItsLampAreOneStation() {
         assertThat(groupsOf(PRESSES.formatted(8, "")))
                 .containsExactly(List.of("ctl[1]", "lamp[1]", "ram[1]"), List.of("ctl[2]", "lamp[2]", "ram[2]"));
-        assertThat(LadderRuns.proofOf(LadderRuns.climb(PRESSES.formatted(8, "")), "claim").orElseThrow().provedBy())
+        assertThat(LadderRuns.proofOf(LadderRuns.climb(PRESSES.formatted(8, "")), "claim")
+                        .orElseThrow()
+                        .provedBy())
                 .isEqualTo("its station alone");
-        assertThat(new ProofComparison().outcomeOf("claim", PRESSES.formatted(7, ""))).isEqualTo(Outcome.FALSE);
+        assertThat(new ProofComparison().outcomeOf("claim", PRESSES.formatted(7, "")))
+                .isEqualTo(Outcome.FALSE);
     }
 
     @Test
     void aSwitchThatKeepsOnlyAPartOfALoopSplitsIt() {
-        String text = PRESSES.formatted(8, "switch again : Line -> Line when ram[1].out keep robot, parts, ctl[1], lamp[1], ctl[2], lamp[2], ram[2]");
+        String text = PRESSES.formatted(
+                8,
+                "switch again : Line -> Line when ram[1].out keep robot, parts, ctl[1], lamp[1], ctl[2], lamp[2], ram[2]");
         assertThat(groupsOf(text)).noneMatch(group -> group.contains("ram[1]"));
         new ProofComparison().compare(text, "");
     }

@@ -1,16 +1,16 @@
 package org.reachline.proof.line;
 
-import java.util.Collections;
-import com.google.common.graph.ElementOrder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.graph.ElementOrder;
 import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,9 +42,11 @@ final class ControlLoops {
     private final int mostPlaces;
 
     /** An edge leads to an instance whose conditions another reads, and in the second also to one that sends it events. */
-    private final MutableGraph<Node> reads = GraphBuilder.directed().incidentEdgeOrder(ElementOrder.stable()).build();
+    private final MutableGraph<Node> reads =
+            GraphBuilder.directed().incidentEdgeOrder(ElementOrder.stable()).build();
 
-    private final MutableGraph<Node> waits = GraphBuilder.directed().incidentEdgeOrder(ElementOrder.stable()).build();
+    private final MutableGraph<Node> waits =
+            GraphBuilder.directed().incidentEdgeOrder(ElementOrder.stable()).build();
 
     /** An instance, in all modes that have its name. */
     private static final class Node {
@@ -132,15 +134,15 @@ final class ControlLoops {
     }
 
     /** Whether an instance is more than a few machines with one token each. */
- private static boolean counts(StationFinder.Contents own, Configuration net) {
+    private static boolean counts(StationFinder.Contents own, Configuration net) {
         long tokens = own.places().stream()
                 .mapToLong(place -> net.places().get(place).tokens())
                 .sum();
         return tokens >= StationLine.MANY_TOKENS
                 || own.transitions().stream()
                         .map(net.transitions()::get)
-                        .anyMatch(transition ->
-                                transition.takes().size() != 1 || transition.puts().size() != 1);
+                        .anyMatch(transition -> transition.takes().size() != 1
+                                || transition.puts().size() != 1);
     }
 
     private static List<Set<Node>> loopsOf(Graph<Node> graph, Set<Node> among) {
@@ -176,7 +178,8 @@ final class ControlLoops {
         // A robot is the only reader of many stations, and a panel is all that several of them read.
         boolean belongs = readers.isEmpty()
                 ? node.group.size() == 1 || !Collections.disjoint(beyond(host, waits::successors), node.group)
-                : host.stream().anyMatch(member -> member.isOnLoop) || node.group.containsAll(beyond(host, reads::successors));
+                : host.stream().anyMatch(member -> member.isOnLoop)
+                        || node.group.containsAll(beyond(host, reads::successors));
         return belongs && join(partners.getFirst(), node);
     }
 

@@ -76,7 +76,8 @@ final class StationFinder {
     private void open(List<Instance> instances, Configuration net) {
         for (Instance instance : instances) {
             if (!instance.children().isEmpty()
-                    && Contents.of(instance).places.size() > LARGEST_SHARE * net.places().size()) {
+                    && Contents.of(instance).places.size()
+                            > LARGEST_SHARE * net.places().size()) {
                 opened.add(instance.path());
                 open(instance.children(), net);
             }

@@ -59,12 +59,12 @@ most one is exact, with the lemmas so far. So nothing rests on itself. There are
 | Open verdicts, after each change in turn | Packaging, small, of 186 | Batch, small, of 185 |
 |---|---|---|
 | At first | 101 | over 91 |
-| Ignored inputs, late operators, deadlines, sums, rare loops | 101 | 26 |
+| Ignored inputs, late operators, deadlines, sums, rare loops | 101 | 22 |
 | Lemmas, and loops of switches that wait for a restarted station | 4 | 22 |
 | Regions as decision trees | 4 | 7 |
 | No lemma from a frozen state, `fair_path_exists` on slices, exact slices | 0 | 0 |
 
-Interfaces for buffers then took the full packaging line from 371 open to 250, and picking among starters with equal windows to 170.
+Forty of the 101 were really false, by a loop of switches in no time. From the third row on, the plant is one with that switch mended. Interfaces for buffers then took the full packaging line from 371 open to 250, and picking among starters with equal windows to 170.
 
 What failed:
 

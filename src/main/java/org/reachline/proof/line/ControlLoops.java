@@ -200,8 +200,9 @@ final class ControlLoops {
         return true;
     }
 
-    /** Returns something that is equal for the instances of one group. */
+    /** Returns something that is equal for the instances of one group. Two without a loop have nothing that an interface could hide. */
     Object groupOf(Instance instance) {
-        return requireNonNull(nodes.get(instance.path())).group;
+        Node node = requireNonNull(nodes.get(instance.path()));
+        return node.group.size() > 2 || node.isOnLoop ? node.group : node;
     }
 }

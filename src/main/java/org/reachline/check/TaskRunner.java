@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.decide.Decisions;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
@@ -34,6 +35,21 @@ public interface TaskRunner {
      */
     default TaskRun decide(ParsedModel model, CheckOptions options) {
         throw new UnsupportedOperationException("it has no deciders");
+    }
+
+    /** Starts a few random walks on a whole model, as a task so short that it passes the deciders of other jobs. It answers as those do. */
+    default Optional<TaskRun> walkBriefly(ParsedModel model, CheckOptions options) {
+        return Optional.empty();
+    }
+
+    /** Stores what was known of a faulty model when its other verdicts had had their time. Completes once that is stored. */
+    default CompletableFuture<Void> rememberCutOff(ParsedModel model, Decisions known) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Gives what {@link #rememberCutOff} has lately stored. */
+    default CompletableFuture<Optional<Decisions>> earlierCutOff(ParsedModel model) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Gives what the store has of the deciders' work on a model, and starts none. */

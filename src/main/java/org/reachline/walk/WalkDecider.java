@@ -24,6 +24,9 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
     /** The slice to run before any proof. It takes a large plant about a second of one core. */
     public static final WalkDecider FIRST = new WalkDecider(1, 100, 1_000_000);
 
+    /** A tenth of that, for a model whose proofs must wait their turn. It finds most plain bugs. */
+    public static final WalkDecider BRIEF = new WalkDecider(3, 10, 100_000);
+
     /** The slice for what the proofs have left open, and for the bounds that no run has met. */
     public static final WalkDecider LONGER = new WalkDecider(2, 1_000, 10_000_000);
 

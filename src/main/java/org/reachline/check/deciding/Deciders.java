@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.Bytes;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,6 +48,13 @@ public final class Deciders {
 
     private static final String CONTRADICTION = "contradicted decisions";
 
+    private static final String CUT_OFF = "cut-off decisions";
+
+    /** A later check may have more cores, so a cut-off is not final. */
+    private static final Duration CUT_OFF_REMEMBERED = Duration.ofDays(1);
+
+    record CutOff(long epochMillis, Decisions decisions) {}
+
     private final List<Decider> inOrder;
     private final Store store;
     private final MemoryPool memory;
@@ -80,12 +88,36 @@ public final class Deciders {
                 STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.withoutLocations(model)), new byte[0]));
     }
 
-    /** Starts on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member. */
+    /** Notes what was known of a faulty model when its other verdicts had had their time. May block. */
+    public void rememberCutOff(ParsedModel model, Decisions known) {
+        var _ = OptionalWork.run(
+                STORED,
+                () -> store.update(
+                        keyOf(CUT_OFF, ModelBytes.withoutLocations(model)),
+                        _ -> Cbor.write(new CutOff(System.currentTimeMillis(), known))));
+    }
+
+    /** Returns what {@link #rememberCutOff} has noted within the last day. May block. */
+    public Optional<Decisions> earlierCutOff(ParsedModel model) {
+        return OptionalWork.attempt(
+                STORED,
+                () -> store.getLatest(keyOf(CUT_OFF, ModelBytes.withoutLocations(model)))
+                        .map(value -> Cbor.read(value, CutOff.class))
+                        .filter(entry -> Math.abs(System.currentTimeMillis() - entry.epochMillis) < CUT_OFF_REMEMBERED.toMillis())
+                        .map(CutOff::decisions));
+    }
+
+    /** Starts on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member.
+     * With {@link CheckOptions#failFast} it only walks briefly. */
     public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
-        DecidingRun run = new DecidingRun(inOrder, options.reuse() ? store : Store.NONE, memory, members);
+        DecidingRun run = new DecidingRun(options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
         threads.execute(() ->
                 run.complete(() -> JobBudget.ofTask(model).call(() -> answer(ModelBytes.read(model), options, run))));
         return run;
+    }
+
+    private List<Decider> briefWalks() {
+        return inOrder.contains(WalkDecider.FIRST) ? List.of(WalkDecider.BRIEF) : List.of();
     }
 
     private Answer answer(ParsedModel model, CheckOptions options, DecidingRun run) {

@@ -26,6 +26,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.deciding.QuickCounts;
 import org.reachline.decide.Board;
+import org.reachline.decide.Decisions;
 import org.reachline.decide.ModelQuestions;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
@@ -59,6 +60,12 @@ final class DecidingDriver implements Job {
      */
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
+    /** A faulty model that has lately had that time gets only this long, in which a stored count can still answer. */
+    private static final long SECOND_PATIENCE_MILLIS = 2_000;
+
+    /** Deciders that have not been heard of by then are most likely waiting behind those of other jobs. */
+    private static final long QUEUED_MILLIS = 2_000;
+
     /** A result that is ready waits no longer for the store. */
     private static final long STORE_PATIENCE_MILLIS = 5_000;
 
@@ -82,6 +89,7 @@ final class DecidingDriver implements Job {
     private volatile @Nullable JobDriver count;
 
     private volatile @Nullable TaskRun deciding;
+    private volatile @Nullable TaskRun walking;
     private volatile boolean ranOutOfHeap;
 
     // Only steps use the rest.
@@ -92,6 +100,7 @@ final class DecidingDriver implements Job {
 
     private boolean decidersEnded;
     private boolean heardOfDeciders;
+    private boolean heardOfWalks;
     private boolean fromStore;
     private boolean soughtStoredProofs;
     private boolean outOfTime;
@@ -131,6 +140,8 @@ final class DecidingDriver implements Job {
                 needDeciders();
                 if (QuickCounts.areLikely(parsed.model())) {
                     startCount(false);
+                } else {
+                    after(QUEUED_MILLIS, this::walkIfQueued);
                 }
             });
         } else if (limitMillis <= SHORT_LIMIT_MILLIS && !QuickCounts.areLikely(parsed.model())) {
@@ -270,6 +281,23 @@ final class DecidingDriver implements Job {
         });
     }
 
+    /** In a night, this tells of each revision's plain bugs before most proofs have begun. */
+    private void walkIfQueued() {
+        if (heardOfDeciders || decidersEnded) {
+            return;
+        }
+        OptionalWork.attempt("the first walks", () -> runner.walkBriefly(parsed, options))
+                .ifPresent(run -> {
+                    walking = run;
+                    withdrawIfEnded();
+                    var _ = run.answer()
+                            .thenAccept(answer -> step(() -> {
+                                heardOfWalks = true;
+                                post(requireNonNull(answer.decisions()));
+                            }));
+                });
+    }
+
     private void lookAgain() {
         CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(() -> step(this::look));
@@ -290,10 +318,11 @@ final class DecidingDriver implements Job {
     }
 
     private void take(Answer answer) {
-        requireNonNull(answer.decisions()).postTo(board.get());
+        post(requireNonNull(answer.decisions()));
         fromStore = answer.source() == Source.STORED;
         if (!heardOfDeciders) {
             heardOfDeciders = true;
+            Optional.ofNullable(walking).ifPresent(TaskRun::cancel);
             // Most such counts are hopeless. They must not hold up deciders, least of all those that wait for the
             // machine's memory.
             after(patience.toMillis(), () -> {
@@ -302,6 +331,10 @@ final class DecidingDriver implements Job {
                 }
             });
         }
+    }
+
+    private void post(Decisions decisions) {
+        decisions.postTo(board.get());
         VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
         if (!known.equals(shown)) {
             shown = known;
@@ -324,7 +357,7 @@ final class DecidingDriver implements Job {
     }
 
     private boolean hasFinding() {
-        return ((heardOfDeciders || counted != null) && board.get().hasFinding())
+        return ((heardOfDeciders || heardOfWalks || counted != null) && board.get().hasFinding())
                 || partial().filter(PartialCount::hasFinding).isPresent();
     }
 
@@ -374,9 +407,11 @@ final class DecidingDriver implements Job {
             return;
         }
         needDeciders();
-        if (hasFinding() && !runningOutOfPatience) {
+        // The time for the other verdicts does not run while a model that only the first walks have seen waits for its turn.
+        if (hasFinding() && !runningOutOfPatience && (heardOfDeciders || decidersEnded || counted != null)) {
             runningOutOfPatience = true;
-            after(patience.toMillis(), this::finishDecided);
+            after(patience.toMillis(), this::cutOff);
+            recallCutOff();
         }
         boolean focusAnswered = partial().filter(PartialCount::metNoLimit).isPresent();
         if (focusAnswered
@@ -386,6 +421,27 @@ final class DecidingDriver implements Job {
         } else if (decidersEnded) {
             // A night's faulty revisions must not take the cores of those that have no verdict yet.
             startCount(runningOutOfPatience);
+        }
+    }
+
+    private void recallCutOff() {
+        if (options.reuse() && options.verdictsOnly()) {
+            var _ = runner.earlierCutOff(parsed)
+                    .thenAccept(earlier -> earlier.ifPresent(known -> step(() -> {
+                        post(known);
+                        after(SECOND_PATIENCE_MILLIS, this::finishDecided);
+                    })));
+        }
+    }
+
+    private void cutOff() {
+        if (options.reuse() && options.verdictsOnly() && heardOfDeciders) {
+            takeInterim();
+            var _ = runner.rememberCutOff(parsed, Decisions.of(board.get()))
+                    .completeOnTimeout(null, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .whenComplete((_, _) -> step(this::finishDecided));
+        } else {
+            finishDecided();
         }
     }
 
@@ -450,6 +506,7 @@ final class DecidingDriver implements Job {
 
     private void withdraw() {
         Optional.ofNullable(deciding).ifPresent(TaskRun::cancel);
+        Optional.ofNullable(walking).ifPresent(TaskRun::cancel);
         Optional.ofNullable(count).ifPresent(JobDriver::cancel);
     }
 }

@@ -33,6 +33,7 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
+import org.reachline.decide.Decisions;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
@@ -55,6 +56,8 @@ public final class ClusterRunner implements TaskRunner {
 
     /** The deciders start wide on a large model whose job waits only for them, since their first seconds can use many cores. */
     private static final Estimate DECIDING_A_LINE = new Estimate(10_000, 8);
+
+    private static final Estimate WALKING_BRIEFLY = new Estimate(300, 1);
 
     private static final int LONGEST_SUBJECT = 80;
 
@@ -176,6 +179,27 @@ public final class ClusterRunner implements TaskRunner {
                         request.answer()::complete,
                         () -> request.ask(spec, reply -> request.answer().complete(answerOf(reply)), lookups)));
         return request;
+    }
+
+    @Override
+    public Optional<TaskRun> walkBriefly(ParsedModel model, CheckOptions options) {
+        RequestedRun request = new RequestedRun(requests, open);
+        request.confirm();
+        request.ask(
+                TaskSpec.walking(ModelBytes.of(model), options.reuse() ? "" : job, WALKING_BRIEFLY, requests.isLocal()),
+                reply -> request.answer().complete(answerOf(reply)),
+                lookups);
+        return Optional.of(request);
+    }
+
+    @Override
+    public CompletableFuture<Void> rememberCutOff(ParsedModel model, Decisions known) {
+        return CompletableFuture.runAsync(() -> planner.deciders().rememberCutOff(model, known), lookups);
+    }
+
+    @Override
+    public CompletableFuture<Optional<Decisions>> earlierCutOff(ParsedModel model) {
+        return CompletableFuture.supplyAsync(() -> planner.deciders().earlierCutOff(model), lookups);
     }
 
     @Override

@@ -62,17 +62,27 @@ public record TaskSpec(
 
     /** Returns the task of the deciders. No limit on a count bears on it. */
     public static TaskSpec deciding(byte[] model, boolean reuse, String scope, Estimate estimate, boolean local) {
+        return ofDeciders(of(model, optionsOfDeciders(reuse, false), scope, estimate, local), "the proofs");
+    }
+
+    /** Returns a task in which the deciders only walk briefly. Its {@link CheckOptions#failFast} tells them so. */
+    public static TaskSpec walking(byte[] model, String scope, Estimate estimate, boolean local) {
+        return ofDeciders(of(model, optionsOfDeciders(false, true), "walks " + scope, estimate, local), "the first walks");
+    }
+
+    private static CheckOptions optionsOfDeciders(boolean reuse, boolean failFast) {
         CheckOptions usual = CheckOptions.DEFAULT;
-        CheckOptions options =
-                new CheckOptions(reuse, usual.method(), 0, usual.maxStates(), false, usual.checkpointMillis());
-        TaskSpec plain = of(model, options, scope, estimate, local);
+        return new CheckOptions(reuse, usual.method(), 0, usual.maxStates(), failFast, usual.checkpointMillis());
+    }
+
+    private static TaskSpec ofDeciders(TaskSpec plain, String subject) {
         return new TaskSpec(
                 plain.run,
                 plain.task,
-                options,
-                estimate,
+                plain.options,
+                plain.estimate,
                 null,
-                "the proofs",
+                subject,
                 List.of(),
                 TaskQuestions.NONE,
                 false,

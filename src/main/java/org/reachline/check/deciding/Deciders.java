@@ -103,14 +103,16 @@ public final class Deciders {
                 STORED,
                 () -> store.getLatest(keyOf(CUT_OFF, ModelBytes.withoutLocations(model)))
                         .map(value -> Cbor.read(value, CutOff.class))
-                        .filter(entry -> Math.abs(System.currentTimeMillis() - entry.epochMillis) < CUT_OFF_REMEMBERED.toMillis())
+                        .filter(entry -> Math.abs(System.currentTimeMillis() - entry.epochMillis)
+                                < CUT_OFF_REMEMBERED.toMillis())
                         .map(CutOff::decisions));
     }
 
     /** Starts on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member.
      * With {@link CheckOptions#failFast} it only walks briefly. */
     public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
-        DecidingRun run = new DecidingRun(options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
+        DecidingRun run = new DecidingRun(
+                options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
         threads.execute(() ->
                 run.complete(() -> JobBudget.ofTask(model).call(() -> answer(ModelBytes.read(model), options, run))));
         return run;

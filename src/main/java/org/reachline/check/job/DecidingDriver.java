@@ -357,7 +357,8 @@ final class DecidingDriver implements Job {
     }
 
     private boolean hasFinding() {
-        return ((heardOfDeciders || heardOfWalks || counted != null) && board.get().hasFinding())
+        return ((heardOfDeciders || heardOfWalks || counted != null)
+                        && board.get().hasFinding())
                 || partial().filter(PartialCount::hasFinding).isPresent();
     }
 
@@ -407,7 +408,8 @@ final class DecidingDriver implements Job {
             return;
         }
         needDeciders();
-        // The time for the other verdicts does not run while a model that only the first walks have seen waits for its turn.
+        // The time for the other verdicts does not run while a model that only the first walks have seen waits for its
+        // turn.
         if (hasFinding() && !runningOutOfPatience && (heardOfDeciders || decidersEnded || counted != null)) {
             runningOutOfPatience = true;
             after(patience.toMillis(), this::cutOff);

@@ -9,11 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,28 +19,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
-import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Property;
-import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
-import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.states.encoding.PackedGraphs;
 
 /**
  * Takes one model to its result. It keeps the tasks on its {@link TaskPlan} under way, side by side, and cancels those
@@ -76,10 +66,7 @@ final class JobDriver implements Job {
 
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    /** Only steps change these two. */
-    private final PartRuns underWay = new PartRuns();
-
-    private TaskPlan agenda;
+    private final PartTasks tasks;
 
     /** These are null until all states are counted. Only one of the two conclusions is made. */
     private @Nullable Conclusion conclusion;
@@ -99,13 +86,9 @@ final class JobDriver implements Job {
     /** It has its result, which waits only for {@link #graphKept}. */
     private boolean finished;
 
-    /** The errors of the tasks that have failed for another cause than a limit. */
-    private final Set<String> errorsBeyondLimits = new HashSet<>();
-
     /** Is null unless the job has failed at a limit, or has answered its focus. */
     private volatile @Nullable PartialCount partial;
 
-    private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
 
     /** A step that ends the job is on its way, so no other need be finished. */
@@ -124,9 +107,6 @@ final class JobDriver implements Job {
     /** It has ended its tasks, and waits only for the paths to what they had met. */
     private boolean givingUp;
 
-    /** It has taken a task's answer so far as it gave up, and may therefore know all counts. */
-    private boolean tookInterim;
-
     private JobDriver(
             JobLabel label,
             ParsedModel parsed,
@@ -143,12 +123,14 @@ final class JobDriver implements Job {
         properties = new BuiltInProperties(parsed);
         failFast = options.failFast();
         this.options = options;
-        if (focus == null) {
-            agenda = new TaskPlan(properties, Lists.transform(parsed.properties(), Property::claim), traces);
-        } else {
-            agenda = new TaskPlan(properties, focus.claims(), traces);
-            agenda.narrowTo(focus.configurations());
+        TaskPlan plan = new TaskPlan(
+                properties,
+                focus == null ? Lists.transform(parsed.properties(), Property::claim) : focus.claims(),
+                traces);
+        if (focus != null) {
+            plan.narrowTo(focus.configurations());
         }
+        tasks = new PartTasks(parsed, properties, plan, options, runner, this::step);
     }
 
     static JobDriver start(
@@ -189,7 +171,7 @@ final class JobDriver implements Job {
     void confirm() {
         step(() -> {
             speculative = false;
-            underWay.confirmNeeded();
+            tasks.underWay().confirmNeeded();
         });
     }
 
@@ -247,7 +229,9 @@ final class JobDriver implements Job {
                     if (!endQueued && !givingUp) {
                         hasty.endTracing();
                         if (early == null
-                                && (followUps == null ? underWay.awaitOnlyPaths() : followUps.awaitOnlyPaths())) {
+                                && (followUps == null
+                                        ? tasks.underWay().awaitOnlyPaths()
+                                        : followUps.awaitOnlyPaths())) {
                             startEarly(hasty);
                         }
                         lookPastTracesLater(hasty);
@@ -257,11 +241,8 @@ final class JobDriver implements Job {
 
     private void startEarly(VerdictsFirst hasty) {
         JobDriver second = new JobDriver(
-                label, parsed, options, hasty, steps, agenda.traces().another(), null);
-        second.agenda = agenda.copy(second.properties);
-        second.work = work;
-        underWay.all()
-                .forEach(task -> task.run().allButPaths().ifPresent(soFar -> second.takeAnswer(task.part(), soFar)));
+                label, parsed, options, hasty, steps, tasks.agenda().traces().another(), null);
+        second.tasks.continueFrom(tasks);
         early = second;
         // The time limit may have come meanwhile, and missed it.
         if (endQueued) {
@@ -281,7 +262,7 @@ final class JobDriver implements Job {
 
     /** The last answer may have been taken in without a plan, if it waited behind a long step. */
     private void concludeIfCounted() {
-        if (followUps == null && !givingUp && agenda.plan().stream().noneMatch(TaskPlan.Item::needed)) {
+        if (followUps == null && !givingUp && tasks.agenda().plan().stream().noneMatch(TaskPlan.Item::needed)) {
             proceed();
         }
     }
@@ -324,13 +305,14 @@ final class JobDriver implements Job {
             }
             return;
         }
-        List<TaskPlan.Item> items = agenda.plan();
+        List<TaskPlan.Item> items = tasks.agenda().plan();
         boolean stuck = items.stream().noneMatch(TaskPlan.Item::needed);
-        List<Witness> findings = failFast ? properties.findingsAmong(agenda.findings()) : List.of();
-        Optional<String> error = agenda.error(stuck);
-        Optional<List<PartAnswer>> cover = stuck ? agenda.cover() : Optional.empty();
+        List<Witness> findings =
+                failFast ? properties.findingsAmong(tasks.agenda().findings()) : List.of();
+        Optional<String> error = tasks.agenda().error(stuck);
+        Optional<List<PartAnswer>> cover = stuck ? tasks.agenda().cover() : Optional.empty();
         if (!findings.isEmpty()) {
-            underWay.dropAll();
+            tasks.underWay().dropAll();
             if (hasSoughtRoutesTo(List.of(stopAmong(findings)))) {
                 finish(stopped(findings));
             }
@@ -344,13 +326,12 @@ final class JobDriver implements Job {
                 proceed();
             }
         } else {
-            underWay.pursue(
-                    items, speculative, entries -> launch(agenda.cutter().cut(entries)));
+            tasks.pursue(items, speculative);
         }
     }
 
     private boolean hasSoughtRoutesToFindings() {
-        return hasSoughtRoutesTo(agenda.findings().stream()
+        return hasSoughtRoutesTo(tasks.agenda().findings().stream()
                 .filter(found -> !properties.mayBeNoFinding(found.goal()))
                 .toList());
     }
@@ -358,7 +339,8 @@ final class JobDriver implements Job {
     /** Asks again for the paths to exits that were crowded out on the way to some findings. Returns whether that is over. */
     private boolean hasSoughtRoutesTo(List<Witness> findings) {
         if (lastRoutes == null) {
-            CrowdedPaths crowded = new CrowdedPaths(agenda, agenda.completeAnswers());
+            CrowdedPaths crowded =
+                    new CrowdedPaths(tasks.agenda(), tasks.agenda().completeAnswers());
             List<Integer> entries = Lists.transform(findings, Witness::entry);
             lastRoutes = ask(() -> crowded.questionsForRoutesTo(entries));
         }
@@ -378,21 +360,8 @@ final class JobDriver implements Job {
             return;
         }
 
-        agenda.explainUndecidedClaims(error);
-        List<CompletableFuture<?>> traced = new ArrayList<>();
-        for (PartRuns.PartRun task : underWay.all()) {
-            Optional<Answer> interim = task.run().interim().filter(agenda::canTake);
-            List<Sighting> sightings = withoutPaths(task.run().sightings(), interim);
-            underWay.drop(task.part().entries());
-            if (!sightings.isEmpty()) {
-                traced.add(runner.trace(task.part().canonical().bytes(), sightings, allowance)
-                        .whenComplete((found, failure) ->
-                                step(() -> takeLast(task.part(), interim, failure == null ? found : List.of()))));
-            } else if (interim.isPresent()) {
-                takeLast(task.part(), interim, List.of());
-            }
-        }
-        var _ = CompletableFuture.allOf(traced.toArray(CompletableFuture<?>[]::new))
+        tasks.agenda().explainUndecidedClaims(error);
+        var _ = tasks.giveUp(allowance)
                 .whenComplete((_, failure) -> step(() -> finishGivenUp(
                         givenUp(failure == null ? error : error + "; while tracing: " + Failures.describe(failure)),
                         error)));
@@ -408,27 +377,6 @@ final class JobDriver implements Job {
         }
     }
 
-    private static List<Sighting> withoutPaths(List<Sighting> sightings, Optional<Answer> interim) {
-        Set<Goal> traced = interim.stream()
-                .flatMap(answer -> answer.outcome().witnesses().stream())
-                .filter(witness -> !witness.traceLeftOut())
-                .map(Witness::goal)
-                .collect(Collectors.toSet());
-        return sightings.stream()
-                .filter(sighting -> !traced.contains(sighting.goal()))
-                .toList();
-    }
-
-    private void takeLast(ModelPart part, Optional<Answer> interim, List<Witness> found) {
-        if (interim.isPresent()) {
-            Answer answer = interim.orElseThrow();
-            tookInterim = true;
-            takeAnswer(part, answer.withOutcome(answer.outcome().withWitnesses(found)));
-        } else {
-            agenda.found(part, found);
-        }
-    }
-
     /** Returns the first finding that has its path, if any has. */
     private static Witness stopAmong(List<Witness> findings) {
         return Collections.min(findings, Comparator.comparing(Witness::traceLeftOut));
@@ -437,8 +385,8 @@ final class JobDriver implements Job {
     private Result stopped(List<Witness> findings) {
         Witness finding = stopAmong(findings);
         Counterexample found = requireNonNull(Iterables.getOnlyElement(
-                agenda.counterexamples(List.of(finding)).values()));
-        return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
+                tasks.agenda().counterexamples(List.of(finding)).values()));
+        return new Result.Stopped(label.model(), label.job(), found, label.timed(tasks.work()));
     }
 
     private Result givenUp(String error) {
@@ -446,32 +394,30 @@ final class JobDriver implements Job {
         if (failFast && !findings.isEmpty()) {
             return inTimeLeft(() -> stopped(findings));
         }
-        if (tookInterim
+        if (tasks.tookInterim()
                 && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover))
                         .orElse(false)) {
             Optional.ofNullable(conclusion).ifPresent(whole -> whole.addPaths(findings));
             requireNonNull(followUps).abandon(error);
             return inTimeLeft(this::complete);
         }
-        Map<Goal, Counterexample> found = inTimeLeft(() -> agenda.counterexamples(findings));
-        partial = errorsBeyondLimits.stream().anyMatch(error::startsWith)
-                ? null
-                : PartialCount.atLimit(agenda, properties, found);
+        Map<Goal, Counterexample> found = inTimeLeft(() -> tasks.agenda().counterexamples(findings));
+        partial = tasks.isBeyondLimits(error) ? null : PartialCount.atLimit(tasks.agenda(), properties, found);
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, List.copyOf(found.values()));
     }
 
     private boolean concludesFromCover() {
-        agenda.confirmEntries();
-        Optional<List<PartAnswer>> cover = agenda.cover();
+        tasks.agenda().confirmEntries();
+        Optional<List<PartAnswer>> cover = tasks.agenda().cover();
         cover.ifPresent(this::conclude);
         return cover.isPresent();
     }
 
     /** An interruption costs only the findings that it would take a search to make or to judge. */
     private List<Witness> lastFindings() {
-        Interruption.untilInterrupted(agenda::confirmEntries);
-        List<Witness> met = new ArrayList<>(agenda.findings());
-        met.addAll(agenda.searchUnanswered());
+        Interruption.untilInterrupted(tasks.agenda()::confirmEntries);
+        List<Witness> met = new ArrayList<>(tasks.agenda().findings());
+        met.addAll(tasks.agenda().searchUnanswered());
         List<Witness> findings = new ArrayList<>();
         met.forEach(witness ->
                 Interruption.untilInterrupted(() -> findings.addAll(properties.findingsAmong(List.of(witness)))));
@@ -492,13 +438,13 @@ final class JobDriver implements Job {
     }
 
     private void conclude(List<PartAnswer> answers) {
-        underWay.dropAll();
+        tasks.underWay().dropAll();
         if (focus != null) {
-            focusedConclusion = new FocusedConclusion(parsed, properties, focus, agenda, answers);
+            focusedConclusion = new FocusedConclusion(parsed, properties, focus, tasks.agenda(), answers);
             followUps = ask(focusedConclusion::nextQuestions);
             return;
         }
-        conclusion = new Conclusion(parsed, properties, agenda, answers);
+        conclusion = new Conclusion(parsed, properties, tasks.agenda(), answers);
         followUps = ask(conclusion::nextQuestions);
         if (options.keepGraph()) {
             graphKept = runner.keepGraph(
@@ -518,95 +464,7 @@ final class JobDriver implements Job {
                     Status.FAILED, focusedConclusion.limit().orElse("only a part of the model was counted"));
         }
         return requireNonNull(conclusion)
-                .result(label, work.plus(requireNonNull(followUps).work()));
-    }
-
-    private void takeAnswer(ModelPart part, Answer answer) {
-        work = work.plus(answer.outcome().work());
-        agenda.answered(part, answer);
-    }
-
-    /**
-     * Keeps what a task had when it failed. If it failed over a question without which its states may be counted, and
-     * their paths found, it is asked again without that.
-     */
-    private void takeFailure(ModelPart part, Optional<Answer> soFar, Throwable failure) {
-        if (soFar.filter(answer -> answer.outcome().undecidedClaims() == 0).isPresent()) {
-            takeAnswer(part, soFar.orElseThrow());
-            return;
-        }
-        if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS)
-                && agenda.cutter().dropStandstills(part)) {
-            return;
-        }
-        String cause = describe(part, failure);
-        if (!Failures.isLimit(failure)) {
-            errorsBeyondLimits.add(cause);
-        }
-        agenda.explainUndecidedClaims(cause);
-        if (soFar.isPresent()) {
-            takeAnswer(part, soFar.orElseThrow());
-        } else if (!(mayFitWithoutClaims(part, failure) && dropClaims(part))) {
-            agenda.failed(part, cause, Failures.witnesses(failure));
-        }
-    }
-
-    private boolean dropClaims(ModelPart part) {
-        Optional<TaskPlan> plain = agenda.withoutClaims();
-        agenda = plain.orElse(agenda);
-        return plain.isPresent() || agenda.cutter().dropOwnClaims(part);
-    }
-
-    /** Without claims, the states of an untimed task are packed, and take several times less of the disk too. */
-    private static boolean mayFitWithoutClaims(ModelPart part, Throwable failure) {
-        return Failures.isOutOfMemory(failure)
-                || (Failures.hasReason(failure, NoVerdictException.Reason.OVER_BUDGET)
-                        && PackedGraphs.canPack(
-                                CanonicalTask.decode(part.canonical().bytes())));
-    }
-
-    private TaskRun launch(ModelPart part) {
-        List<Integer> judged = agenda.cutter().propertiesOf(part);
-        List<String> claimNames = judged.isEmpty()
-                ? List.of()
-                : part.canonical()
-                        .inOrderOfClaims(Lists.transform(
-                                judged, index -> parsed.properties().get(index).title()));
-        TaskRun run = runner.start(
-                part.canonical().bytes(),
-                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,
-                subjectOf(part),
-                claimNames);
-        underWay.add(part, run);
-        var _ = run.answer()
-                .whenComplete((answer, failure) -> step(() -> {
-                    if (!underWay.end(part, run)) {
-                        return;
-                    }
-                    if (failure == null) {
-                        takeAnswer(part, answer);
-                    } else {
-                        takeFailure(part, run.answerDespite(failure).filter(agenda::canTake), failure);
-                    }
-                }));
-        var _ = run.missedStore()
-                .thenRun(() -> step(() -> {
-                    if (!run.answer().isDone()) {
-                        agenda.awaits(part);
-                    }
-                }));
-        return run;
-    }
-
-    private String describe(ModelPart part, Throwable failure) {
-        return subjectOf(part) + ": " + part.canonical().restoreNames(Failures.describe(failure));
-    }
-
-    private String subjectOf(ModelPart part) {
-        List<String> names = part.configurations().stream()
-                .map(index -> parsed.model().configurations().get(index).name())
-                .toList();
-        return (names.size() == 1 ? "configuration " : "configurations ") + String.join(", ", names);
+                .result(label, tasks.work().plus(requireNonNull(followUps).work()));
     }
 
     private void finish(Result last) {
@@ -617,7 +475,7 @@ final class JobDriver implements Job {
         if (lastRoutes != null) {
             lastRoutes.cancel();
         }
-        underWay.dropAll();
+        tasks.underWay().dropAll();
         finished = true;
         if (last instanceof Result.Complete complete && !cancelled) {
             var _ = graphKept

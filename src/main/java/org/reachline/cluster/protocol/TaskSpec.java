@@ -67,7 +67,8 @@ public record TaskSpec(
 
     /** Returns a task in which the deciders only walk briefly. Its {@link CheckOptions#failFast} tells them so. */
     public static TaskSpec walking(byte[] model, String scope, Estimate estimate, boolean local) {
-        return ofDeciders(of(model, optionsOfDeciders(false, true), "walks " + scope, estimate, local), "the first walks");
+        return ofDeciders(
+                of(model, optionsOfDeciders(false, true), "walks " + scope, estimate, local), "the first walks");
     }
 
     private static CheckOptions optionsOfDeciders(boolean reuse, boolean failFast) {

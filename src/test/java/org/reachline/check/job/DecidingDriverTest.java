@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -36,6 +38,7 @@ import org.reachline.check.report.TextReport;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.decide.Decider;
+import org.reachline.decide.Decisions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.explore.Assignment;
@@ -55,6 +58,7 @@ import org.reachline.platform.store.Store;
 import org.reachline.testing.ListingDecider;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
+import org.reachline.walk.WalkDecider;
 
 /** Runs hand-written deciders through a local check's scheduler, store and count. */
 @Timeout(120)
@@ -389,6 +393,51 @@ class DecidingDriverTest {
     }
 
     @Test
+    void aFaultyModelThatWasCutOffIsNotAwaitedAgainAndKeepsItsVerdicts() {
+        TaskRunner noCounts = (_, _) -> endlessRun(new CompletableFuture<>());
+        Result.Decided first = (Result.Decided) start(
+                        LATE,
+                        VERDICTS_ONLY,
+                        Duration.ofSeconds(1),
+                        store,
+                        noCounts,
+                        passingTheInvariant(),
+                        LATE_RUN,
+                        ENDLESS)
+                .result()
+                .join();
+        Result.Decided again =
+                (Result.Decided) start(LATE, VERDICTS_ONLY, Duration.ofDays(1), store, noCounts, LATE_RUN, ENDLESS)
+                        .result()
+                        .join();
+
+        assertThat(ExitCode.of(again)).isEqualTo(ExitCode.FOUND);
+        assertThat(again.undecidedNames()).isEqualTo(first.undecidedNames()).doesNotContain("Day.press.single");
+    }
+
+    private static Decider passingTheInvariant() {
+        return (board, _) -> board.pass(new Question.InvariantHolds(0, 0), new Ruling.Passed("by hand"));
+    }
+
+    @Test
+    void aBugIsToldWhileTheModelsProofsStillWaitBehindThoseOfOthers() {
+        CheckOptions hasty =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000_000, true, 5_000).withVerdictsOnly(true);
+        Semaphore busyCores = new Semaphore(0);
+        try (LocalChecker checker = checker((_, _) -> busyCores.release(), ENDLESS, WalkDecider.FIRST)) {
+            checker.check("first", () -> parse(SOUND), VERDICTS_ONLY);
+            checker.check("second", () -> parse(LINE.replace("LIMIT", "101")), VERDICTS_ONLY);
+            busyCores.acquireUninterruptibly(2);
+
+            assertThat(checker.check("third", () -> parse(LATE), hasty)
+                            .result()
+                            .join()
+                            .status())
+                    .isEqualTo(Status.STOPPED);
+        }
+    }
+
+    @Test
     void aCountBesideSlowDecidersIsNeededOnlyOnceTheyHaveEnded() {
         assertCountIsNeededOnlyOnceTheDecidersHaveEnded(VERDICTS_ONLY);
     }
@@ -472,7 +521,12 @@ class DecidingDriverTest {
     /** Starts a check with a patience of 1 s. */
     private static DecidingDriver startImpatiently(
             String text, CheckOptions asked, TaskRunner counts, Decider... inOrder) {
-        Deciders deciders = new Deciders(List.of(inOrder), Store.NONE, new MemoryPool(1));
+        return start(text, asked, Duration.ofSeconds(1), Store.NONE, counts, inOrder);
+    }
+
+    private static DecidingDriver start(
+            String text, CheckOptions asked, Duration patience, Store kept, TaskRunner counts, Decider... inOrder) {
+        Deciders deciders = new Deciders(List.of(inOrder), kept, new MemoryPool(1));
         TaskRunner runner = new TaskRunner() {
             @Override
             public TaskRun start(byte[] task, CheckOptions options) {
@@ -492,6 +546,16 @@ class DecidingDriverTest {
                         List.of(new Assignment.Member(LocalExplorer.SELF, 1)),
                         ThreadPools.SHARED);
             }
+
+            @Override
+            public CompletableFuture<Void> rememberCutOff(ParsedModel model, Decisions known) {
+                return CompletableFuture.runAsync(() -> deciders.rememberCutOff(model, known), Runnable::run);
+            }
+
+            @Override
+            public CompletableFuture<Optional<Decisions>> earlierCutOff(ParsedModel model) {
+                return CompletableFuture.completedFuture(deciders.earlierCutOff(model));
+            }
         };
         DecidingDriver driver = new DecidingDriver(
                 JobLabel.of("model", "job", Duration.ZERO),
@@ -500,7 +564,7 @@ class DecidingDriverTest {
                 runner,
                 Runnable::run,
                 _ -> {},
-                Duration.ofSeconds(1));
+                patience);
         driver.start();
         return driver;
     }

@@ -70,10 +70,11 @@ public final class Deciders {
      * whose proofs are {@link #distrustProofs distrusted} it returns only that. May block.
      */
     public Optional<Answer> stored(ParsedModel model, CheckOptions options) {
-        return options.reuse() ? stored(model, ModelBytes.withoutLocations(model)) : Optional.empty();
+        return options.reuse() ? stored(model, ModelBytes.of(model)) : Optional.empty();
     }
 
-    private Optional<Answer> stored(ParsedModel model, byte[] identity) {
+    /** Does the same for a caller that has the model's {@link ModelBytes bytes}, and may reuse. */
+    public Optional<Answer> stored(ParsedModel model, byte[] identity) {
         return OptionalWork.attempt(
                 STORED,
                 () -> store.get(keyOf(CONTRADICTION, identity))
@@ -85,7 +86,7 @@ public final class Deciders {
     /** Notes that a proof of this model was wrong. Later checks count it, since the deciders would give that proof again. May block. */
     public void distrustProofs(ParsedModel model) {
         var _ = OptionalWork.run(
-                STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.withoutLocations(model)), new byte[0]));
+                STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), new byte[0]));
     }
 
     /** Notes what was known of a faulty model when its other verdicts had had their time. May block. */
@@ -93,7 +94,7 @@ public final class Deciders {
         var _ = OptionalWork.run(
                 STORED,
                 () -> store.update(
-                        keyOf(CUT_OFF, ModelBytes.withoutLocations(model)),
+                        keyOf(CUT_OFF, ModelBytes.of(model)),
                         _ -> Cbor.write(new CutOff(System.currentTimeMillis(), known))));
     }
 
@@ -101,7 +102,7 @@ public final class Deciders {
     public Optional<Decisions> earlierCutOff(ParsedModel model) {
         return OptionalWork.attempt(
                 STORED,
-                () -> store.getLatest(keyOf(CUT_OFF, ModelBytes.withoutLocations(model)))
+                () -> store.getLatest(keyOf(CUT_OFF, ModelBytes.of(model)))
                         .map(value -> Cbor.read(value, CutOff.class))
                         .filter(entry -> Math.abs(System.currentTimeMillis() - entry.epochMillis)
                                 < CUT_OFF_REMEMBERED.toMillis())
@@ -114,7 +115,7 @@ public final class Deciders {
         DecidingRun run = new DecidingRun(
                 options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
         threads.execute(() ->
-                run.complete(() -> JobBudget.ofTask(model).call(() -> answer(ModelBytes.read(model), options, run))));
+                run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, run))));
         return run;
     }
 
@@ -122,11 +123,11 @@ public final class Deciders {
         return inOrder.contains(WalkDecider.FIRST) ? List.of(WalkDecider.BRIEF) : List.of();
     }
 
-    private Answer answer(ParsedModel model, CheckOptions options, DecidingRun run) {
+    private Answer answer(byte[] identity, CheckOptions options, DecidingRun run) {
+        ParsedModel model = ModelBytes.read(identity);
         if (!options.reuse()) {
             return Answer.of(run.decide(new ModelQuestions(model)), Source.PROVED);
         }
-        byte[] identity = ModelBytes.withoutLocations(model);
         return stored(model, identity).orElseGet(() -> {
             Decisions found = run.decide(new ModelQuestions(model));
             if (run.isWhole()) {

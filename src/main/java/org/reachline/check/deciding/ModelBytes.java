@@ -38,7 +38,8 @@ import org.reachline.platform.store.NumberWriter;
 
 /**
  * A whole parsed model as the bytes of a task. Unlike a canonical task it keeps all names and the order, so its questions are the
- * model's own. Equal models give equal bytes in every process. Only the build that wrote them reads them.
+ * model's own. It leaves out the files and lines of declarations, so models that differ only in those share a task and its stored answer.
+ * Equal models give equal bytes in every process. Only the build that wrote them reads them.
  *
  * <p>The bytes list each distinct value once, after its parts, which it names by their numbers. Configurations share most of their
  * transitions and formulas, so that is far shorter than a tree, as CBOR would write it, and is read back with the same sharing.
@@ -46,7 +47,7 @@ import org.reachline.platform.store.NumberWriter;
 @SuppressWarnings("EnumOrdinal") // No other build reads the bytes.
 public final class ModelBytes {
     /** No canonical task begins so. */
-    private static final byte[] MARK = "whole model 1\n".getBytes(UTF_8);
+    private static final byte[] MARK = "whole model 2\n".getBytes(UTF_8);
 
     private enum Tag {
         NULL,
@@ -54,6 +55,7 @@ public final class ModelBytes {
         INT,
         LONG,
         TEXT,
+        LOCATION,
         ENUM,
         RECORD,
         LIST,
@@ -87,11 +89,7 @@ public final class ModelBytes {
     private final IdentityHashMap<@Nullable Object, Integer> byIdentity = new IdentityHashMap<>();
     private final Map<ByteBuffer, Integer> byContent = new HashMap<>();
 
-    private final boolean keepsLocations;
-
-    private ModelBytes(boolean keepsLocations) {
-        this.keepsLocations = keepsLocations;
-    }
+    private ModelBytes() {}
 
     /** Whether a task is a whole model. */
     public static boolean isModel(byte[] task) {
@@ -99,12 +97,7 @@ public final class ModelBytes {
     }
 
     public static byte[] of(ParsedModel model) {
-        return new ModelBytes(true).write(model);
-    }
-
-    /** Returns bytes that are equal for models which differ only in the files and lines that their declarations stand in. */
-    static byte[] withoutLocations(ParsedModel model) {
-        return new ModelBytes(false).write(model);
+        return new ModelBytes().write(model);
     }
 
     private byte[] write(ParsedModel model) {
@@ -145,7 +138,7 @@ public final class ModelBytes {
             case String text -> begin(Tag.TEXT).writeBytes(text.getBytes(UTF_8));
             case Enum<?> constant ->
                 compound(Tag.ENUM, List.of(constant.getDeclaringClass().getName(), constant.ordinal()));
-            case Location _ when !keepsLocations -> begin(Tag.NULL);
+            case Location _ -> begin(Tag.LOCATION);
             case Record record -> compound(Tag.RECORD, typeAndParts(record));
             case List<?> list -> compound(Tag.LIST, list);
             case Set<?> set -> compound(Tag.SET, inFixedOrder(set));
@@ -199,6 +192,7 @@ public final class ModelBytes {
             case BOOLEAN -> in.readFlag();
             case INT -> in.readWord();
             case LONG -> Longs.fromByteArray(in.readBytes());
+            case LOCATION -> Location.NONE;
             case TEXT -> new String(in.readBytes(), UTF_8);
             default ->
                 assemble(

@@ -1,6 +1,8 @@
 package org.reachline.check.job;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import org.reachline.semantics.warning.Warning;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -65,7 +67,9 @@ final class DecidedResult {
     private final Map<Goal, Counterexample> foundByCount;
     private final Map<Integer, Share> counts;
     private final boolean fromStore;
-    private final DecidedWarnings warnings;
+
+    /** They take a large line a tenth of a second, and only a whole result needs them. */
+    private final Supplier<DecidedWarnings> warnings;
 
     /** Takes what a {@link PartialCount} has found and counted, once that is posted to the board. */
     DecidedResult(
@@ -83,7 +87,7 @@ final class DecidedResult {
         parsed = questions.parsed();
         model = parsed.model();
         builtIn = new BuiltInProperties(parsed);
-        warnings = Interruption.shielded(() -> new DecidedWarnings(board));
+        warnings = Suppliers.memoize(() -> Interruption.shielded(() -> new DecidedWarnings(board)));
     }
 
     /** Whether a count could decide anything that the model needs to pass. */
@@ -92,7 +96,7 @@ final class DecidedResult {
     }
 
     Result stoppedAtFirstFinding() {
-        Result.Decided all = result("", null);
+        Result.Decided all = result("", null, List.of(), Set.of());
         return Stream.concat(
                         all.configurations().stream().flatMap(row -> row.findings().stream()),
                         all.propertyFailures().flatMap(failure -> Stream.ofNullable(failure.counterexample())))
@@ -103,6 +107,10 @@ final class DecidedResult {
 
     /** @param whyOpen is the cause that each undecided requirement names */
     Result.Decided result(String whyOpen, @Nullable String error) {
+        return result(whyOpen, error, warnings.get().list, warnings.get().unjudged.keySet());
+    }
+
+    private Result.Decided result(String whyOpen, @Nullable String error, List<Warning> warned, Set<Allowance> unjudged) {
         TraceRoom room = new TraceRoom();
         OwnProperties own = new OwnProperties(
                 model,
@@ -132,8 +140,8 @@ final class DecidedResult {
                 .map(DecidedConfiguration::name)
                 .collect(Collectors.toSet());
         List<PropertyResult> properties = Stream.concat(
-                        new PropertyVerdicts(parsed, builtIn, warnings.shares, found)
-                                .judge(warnings.list, losses.get(), doubts()).stream(),
+                        new PropertyVerdicts(parsed, builtIn, DecidedWarnings.sharesOf(board), found)
+                                .judge(warned, losses.get(), doubts()).stream(),
                         own.results(perhapsEntered).stream())
                 .toList();
         return new Result.Decided(
@@ -144,8 +152,8 @@ final class DecidedResult {
                 withProofs(properties),
                 Stream.concat(parsed.unreadToolData().stream().map(Undecided::of), undecided(whyOpen).stream())
                         .toList(),
-                warnings.list,
-                warnings.unjudged.keySet().stream().map(Allowance::word).toList(),
+                warned,
+                unjudged.stream().map(Allowance::word).toList(),
                 label.timed(work(rows)),
                 error,
                 null);
@@ -318,11 +326,13 @@ final class DecidedResult {
                 doubts.add(new UndecidedProperty(what, local.configuration()));
             }
         }
-        warnings.unjudged.forEach((kind, configuration) -> {
-            if (questions.denies(kind)) {
-                doubts.add(new UndecidedProperty(kind, configuration));
-            }
-        });
+        if (!parsed.findingRules().denied().isEmpty()) {
+            warnings.get().unjudged.forEach((kind, configuration) -> {
+                if (questions.denies(kind)) {
+                    doubts.add(new UndecidedProperty(kind, configuration));
+                }
+            });
+        }
         return List.copyOf(doubts);
     }
 

@@ -44,8 +44,7 @@ final class DecidedWarnings {
     private final ModelQuestions questions;
     private final List<Configuration> nets;
 
-    /** One for each configuration, with the transitions that are proved never to fire. It has a state unless it is never entered. */
-    final List<Share> shares;
+    private final List<Share> shares;
 
     final List<Warning> list;
 
@@ -57,9 +56,7 @@ final class DecidedWarnings {
         this.board = board;
         questions = board.questions();
         nets = questions.model().configurations();
-        shares = configurations()
-                .mapToObj(index -> share(index, !board.isNeverEntered(index), board.neverFiring(index)))
-                .toList();
+        shares = sharesOf(board);
         int[] uncertain = configurations()
                 .filter(index -> board.isOpen(new Question.NeverEntered(index)))
                 .toArray();
@@ -84,12 +81,19 @@ final class DecidedWarnings {
         doubtTransitions();
     }
 
-    private Share share(int configuration, boolean entered, BitSet neverFired) {
+    /** Returns one for each configuration, with the transitions that are proved never to fire. It has a state unless it is never entered. */
+    static List<Share> sharesOf(Board board) {
+        return IntStream.range(0, board.questions().model().configurations().size())
+                .mapToObj(index -> share(board, index, !board.isNeverEntered(index), board.neverFiring(index)))
+                .toList();
+    }
+
+    private static Share share(Board board, int configuration, boolean entered, BitSet neverFired) {
         return new Share(
                 entered ? BigInteger.ONE : BigInteger.ZERO,
                 null,
                 neverFired.stream().boxed().toList(),
-                failure(new Question.NoSwitchOnlyState(configuration)).isPresent());
+                board.ruling(new Question.NoSwitchOnlyState(configuration)).orElse(null) instanceof Ruling.Failed);
     }
 
     private List<UnkeptInstance> notKept() {
@@ -114,7 +118,7 @@ final class DecidedWarnings {
                 .mapToObj(index -> {
                     BitSet unfired = board.fired(index);
                     unfired.flip(0, nets.get(index).transitions().size());
-                    return share(index, board.isEntered(index), unfired);
+                    return share(board, index, board.isEntered(index), unfired);
                 })
                 .toList();
         CycleSample loops =

@@ -1,9 +1,11 @@
 package org.reachline.cli.checking;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +59,10 @@ final class LocalChecks implements Checks {
         private final CompletableFuture<Result> result = new CompletableFuture<>();
         private final Stopwatch age = Stopwatch.createStarted();
         private volatile Supplier<Progress> progress = () -> Progress.NONE;
+
+        /** It spares the report a second reading if that follows at once, and holds no memory in a night. */
+        private volatile WeakReference<ParsedModel> lastRead = new WeakReference<>(null);
+
         private volatile Duration ageAtReading = Duration.ZERO;
 
         Check(String name, Supplier<Sources> sources, CheckOptions wishes, @Nullable CompletableFuture<Result> before) {
@@ -68,13 +74,15 @@ final class LocalChecks implements Checks {
 
         Ticket start() {
             open.enter(seat -> attempt(seat, Duration.ZERO));
-            return new Ticket(result, () -> progress.get(), () -> ModelReader.parse(sources.get()));
+            return new Ticket(result, () -> progress.get(), () -> requireNonNullElseGet(lastRead.get(), () -> ModelReader.parse(sources.get())));
         }
 
         private void attempt(OpenModels.Seat seat, Duration spent) {
             Supplier<ParsedModel> model = () -> {
                 ageAtReading = age.elapsed();
-                return read(sources.get(), seat);
+                ParsedModel parsed = read(sources.get(), seat);
+                lastRead = new WeakReference<>(parsed);
+                return parsed;
             };
             Job job = checker.check(name, age.elapsed(), spent, model, wishes);
             progress = job::progress;

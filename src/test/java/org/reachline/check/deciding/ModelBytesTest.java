@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.reachline.model.Location;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -17,7 +18,7 @@ import org.reachline.testing.RandomModels;
 
 class ModelBytesTest {
     @Test
-    void everyExampleIsReadBackEqualAndWrittenAlikeEachTime() throws IOException {
+    void everyExampleIsReadBackEqualButForItsLocationsAndWrittenAlikeEachTime() throws IOException {
         try (Stream<Path> files = Files.walk(Path.of("examples"))) {
             List<Path> models = files.filter(file -> file.toString().matches(".*\\.(tnces|pnml)"))
                     .filter(file -> !ModelReader.lacksConfiguration(Sources.collect(file)))
@@ -44,7 +45,10 @@ class ModelBytesTest {
         byte[] bytes = ModelBytes.of(parsed);
 
         assertThat(ModelBytes.isModel(bytes)).isTrue();
-        assertThat(ModelBytes.read(bytes)).isEqualTo(parsed);
+        assertThat(ModelBytes.read(bytes))
+                .usingRecursiveComparison()
+                .ignoringFieldsOfTypes(Location.class)
+                .isEqualTo(parsed);
         assertThat(ModelBytes.of(ModelReader.parse(sources))).isEqualTo(bytes);
     }
 }

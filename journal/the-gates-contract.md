@@ -133,6 +133,10 @@ The guess is narrow on purpose. A mode that is replaced by one with other conten
 
 **Wrong guess:** that a new name is new to the whole text. The first try on the factory line renamed `vgr` to `robot`, which an input was already called. The mode that was renamed with it then went unpaired too.
 
+A second model tried to get a revision through this. It repeated each comparison of eleven test classes of the gate with up to seven random renamings of the revision, some of them in a chain. Of over 10,000 that had not passed, none passed renamed.
+18 cases by hand, with imports, arrays, swaps, `fair`, `rare` and `--accept`, gave the same answers locally and on three nodes, and each weakening was named. No stored form or judging rule had to change, since no earlier pass was wrong.
+One case is ambiguous by nature. If two modes with the same contents are both renamed while an invariant moves from one to the other, the names follow the invariant, and the edit is read as one of the switches. The report lists those renames.
+
 ## No verdict under a short time limit
 
 `check r001 --against base --time-limit 8`, on the small factory line in milliseconds and two cores, left 65 requirements undecided, where the revision alone decided all. The guess was that the revision waits behind OLD. It does not.
@@ -140,7 +144,7 @@ Both start at once, with two counts each, and the four share the cores. The deci
 With `--verdicts-only` both models were decided in 6.6 s in all. These are single runs on a busy machine.
 
 The answer is unsure and not wrong. Running the two in turn would double the limit, which was a bug of its own once. So the manual now says that they share the threads.
-Letting needed deciders go before a job's further counts might save such a check, and was not tried.
+Later, the deciders came to [go first](verdicts-before-counts.md#under-a-short-time-limit) under such a limit.
 
 ## A third reading
 

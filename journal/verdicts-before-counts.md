@@ -86,6 +86,60 @@ One run of a night had lacked a verdict. It happened again in one of the three r
 
 No fault was found in these: 47 small models forced to a decided result by `--max-states 1`, against their counts; an unbounded model; JUnit; a heap of 120 MB; a store with every file cut short or with flipped bits; three results that 0.6.0 had stored; a cancellation; a leader killed while the deciders ran.
 
+## Under a short time limit
+
+With `--against` and a limit of 8 s on two threads, the small line in milliseconds got 65 undecided requirements. Four counts had the cores, and one that is judging cannot be suspended.
+Letting needed deciders go first in the allocator would not have been enough: they need most of that time themselves, and started only after a quarter of it.
+So with 30 s or less, the deciders of a model that is not quick to count are needed at once, and its count is speculative until they end or half the time is gone.
+With a limit of 12 s on two cores of a busy machine, one run each, 65 undecided became 0. The result is then `decided` without counts, where it had counts and few verdicts. The 30 s are a guess.
+
+## Counting only what is open
+
+One open verdict cost a count of the whole model with all its claims, so a mode that was too large to count kept a small one from its verdict.
+
+| Option | Why not, or why |
+|---|---|
+| Check a smaller model, without the other modes | In a ring of modes, each leads to the one in question |
+| Mask the proved claims, and fill them into a `complete` result | It still counts every group, and asks again for lost events and cycles |
+| **Narrow the job's plan, and post its verdicts to the board** | Chosen, as `CountFocus`. The board already took those of a count at its limit. |
+
+The plan drops the other groups once it knows where the wanted ones are entered, which its probes mostly show at once. A claim about the whole graph needs all groups, but no other claim is judged.
+If the focused count leaves something open without having met a limit, a whole check follows. That happens if it contradicts a proof on its way.
+The price is that the proved claims are no longer compared with that count. Where most questions are open, the whole model is counted as before.
+
+On 600 random models, one random claim got the verdict of the whole check, and no other claim got any (`CountFocusTest`). The gain was not timed on a plant.
+Two tests of `DecidingDriverTest` took the status `complete` as the sign that a count had run. They now look at how the open property was decided.
+
+## Bugs first, and only once
+
+A revision whose deciders have not been heard of after 2 s asks for a tenth of the first walks as a task of its own. It is short enough for the allocator to let it share a core.
+Splitting the whole first slice off would have put a second task, and its board, on the path of every lone edit. The 60 s of a faulty revision start only when its proofs do.
+This reaches only the revisions that a check has read, about four for each thread, so a long local night still tells its last bugs late. No whole night was timed with it.
+
+A faulty revision that is cut off stores its board. The next check of it waits 2 s after its first finding, and not 60. The entry lasts a day, since the first check may have had few cores.
+
+## Outside the proofs
+
+Samples of a planted bug's command, on a busy machine, gave these shares of its time:
+
+| Part | Share | Change |
+|---|---|---|
+| Start and preloading | 18% | |
+| Parsing | 20% | |
+| The model's bytes, written three times and read once | 17% | The task now leaves out files and lines, so its bytes are its key too. Equal revisions in different folders also share a running task. |
+| Walks, up to the first failure | 15% | |
+| Warnings, which a stopped result does not show | 8% | They are made only for a whole result |
+| Parsing again for the report | 9% | It takes the first model, if the collector has left that |
+
+Together, on 8 cores of a quiet machine, three revisions three times in turn:
+
+| | Before, s | After, s |
+|---|---|---|
+| A planted bug with `--fail-fast` (target: 2) | Median 2.23, from 1.66 to 2.52 | 1.99, from 1.65 to 2.21 |
+| An edit (target: 5) | 5.59, from 5.08 to 6.58 | 6.00, from 4.64 to 6.58 |
+
+Both differences are within the spread, although the shares had promised a quarter. The changes were not timed alone. An edit's time is in the proofs.
+
 ## Measured
 
 The full factory in milliseconds with `--verdicts-only`, on a quiet machine, three runs each:
@@ -103,4 +157,5 @@ In the scheduler's simulation, 300 tasks of 15 s take under 176 s on one node of
 ## Not done
 
 The search and composition were not put behind a common `Solver` interface. Zones became a kind of clock set, and the deciders take a whole model, so it would have had no third user.
-What the deciders leave open goes to a count of the whole model with all its properties, and not of the open ones alone. Modes that keep state between them are counted together, and a count that lacks some properties has no exact times for a complete result, so that needs a result that joins both kinds of verdict.
+A focused count still seeks deadlocks, standstills and time locks that are proved absent. Leaving them out would change its task, and so miss a stored count. An open `no_event_lost` or denied warning takes a whole check.
+A focused count that starts beside slow deciders keeps its first focus, though they may close more meanwhile.

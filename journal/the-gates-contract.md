@@ -133,7 +133,8 @@ The guess is narrow on purpose. A mode that is replaced by one with other conten
 
 **Wrong guess:** that a new name is new to the whole text. The first try on the factory line renamed `vgr` to `robot`, which an input was already called. The mode that was renamed with it then went unpaired too.
 
-A second model tried to get a revision through this. It repeated each comparison of eleven test classes of the gate with up to seven random renamings of the revision, some of them in a chain. Of over 10,000 that had not passed, none passed renamed.
+A second model tried to get a revision through this. It repeated each comparison of eleven test classes of the gate with up to seven random renamings of the revision, some of them in a chain. Of 12,591 that had not passed, none passed through a followed rename.
+14 passed by the older rule for a mere rename. In each, twins had swapped their parts, so the renamed revision was OLD itself under other names. Of 2,107 that had passed, 512 no longer did, since not every rename is followed.
 18 cases by hand, with imports, arrays, swaps, `fair`, `rare` and `--accept`, gave the same answers locally and on three nodes, and each weakening was named. No stored form or judging rule had to change, since no earlier pass was wrong.
 One case is ambiguous by nature. If two modes with the same contents are both renamed while an invariant moves from one to the other, the names follow the invariant, and the edit is read as one of the switches. The report lists those renames.
 

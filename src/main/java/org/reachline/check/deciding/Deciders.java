@@ -85,8 +85,7 @@ public final class Deciders {
 
     /** Notes that a proof of this model was wrong. Later checks count it, since the deciders would give that proof again. May block. */
     public void distrustProofs(ParsedModel model) {
-        var _ = OptionalWork.run(
-                STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), new byte[0]));
+        var _ = OptionalWork.run(STORED, () -> store.put(keyOf(CONTRADICTION, ModelBytes.of(model)), new byte[0]));
     }
 
     /** Notes what was known of a faulty model when its other verdicts had had their time. May block. */
@@ -114,8 +113,7 @@ public final class Deciders {
     public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
         DecidingRun run = new DecidingRun(
                 options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
-        threads.execute(() ->
-                run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, run))));
+        threads.execute(() -> run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, run))));
         return run;
     }
 

@@ -2,7 +2,6 @@ package org.reachline.check.job;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import org.reachline.semantics.warning.Warning;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -54,6 +53,7 @@ import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.warning.Warning;
 
 /** Words what a board holds as a result, in the same terms as a count's. Not thread-safe, and the board does not change meanwhile. */
 final class DecidedResult {
@@ -107,10 +107,12 @@ final class DecidedResult {
 
     /** @param whyOpen is the cause that each undecided requirement names */
     Result.Decided result(String whyOpen, @Nullable String error) {
-        return result(whyOpen, error, warnings.get().list, warnings.get().unjudged.keySet());
+        return result(
+                whyOpen, error, warnings.get().list, warnings.get().unjudged.keySet());
     }
 
-    private Result.Decided result(String whyOpen, @Nullable String error, List<Warning> warned, Set<Allowance> unjudged) {
+    private Result.Decided result(
+            String whyOpen, @Nullable String error, List<Warning> warned, Set<Allowance> unjudged) {
         TraceRoom room = new TraceRoom();
         OwnProperties own = new OwnProperties(
                 model,

@@ -74,7 +74,10 @@ final class LocalChecks implements Checks {
 
         Ticket start() {
             open.enter(seat -> attempt(seat, Duration.ZERO));
-            return new Ticket(result, () -> progress.get(), () -> requireNonNullElseGet(lastRead.get(), () -> ModelReader.parse(sources.get())));
+            return new Ticket(
+                    result,
+                    () -> progress.get(),
+                    () -> requireNonNullElseGet(lastRead.get(), () -> ModelReader.parse(sources.get())));
         }
 
         private void attempt(OpenModels.Seat seat, Duration spent) {

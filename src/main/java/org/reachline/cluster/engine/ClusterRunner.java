@@ -173,7 +173,8 @@ public final class ClusterRunner implements TaskRunner {
         TaskSpec spec =
                 TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal());
         RequestedRun request = new RequestedRun(requests, open);
-        lookups.execute(() -> (options.reuse() ? planner.deciders().stored(model, task) : Optional.<Answer>empty()).ifPresentOrElse(
+        lookups.execute(() -> (options.reuse() ? planner.deciders().stored(model, task) : Optional.<Answer>empty())
+                .ifPresentOrElse(
                         request.answer()::complete,
                         () -> request.ask(spec, reply -> request.answer().complete(answerOf(reply)), lookups)));
         return request;

@@ -2,12 +2,21 @@ package org.reachline.check.deciding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Location;
 import org.reachline.model.canonical.CanonicalTask;
@@ -29,7 +38,7 @@ class ModelBytesTest {
     }
 
     @Test
-    void randomModelsAreReadBackEqual() {
+    void randomModelsAreReadBackEqualButForTheirLocations() {
         IntStream.range(0, 100)
                 .forEach(seed -> assertSurvives(RandomModels.draft(seed).sources()));
     }
@@ -45,10 +54,44 @@ class ModelBytesTest {
         byte[] bytes = ModelBytes.of(parsed);
 
         assertThat(ModelBytes.isModel(bytes)).isTrue();
-        assertThat(ModelBytes.read(bytes))
-                .usingRecursiveComparison()
-                .ignoringFieldsOfTypes(Location.class)
-                .isEqualTo(parsed);
+        assertThat(ModelBytes.read(bytes)).isEqualTo(withoutLocations(parsed, new IdentityHashMap<>()));
         assertThat(ModelBytes.of(ModelReader.parse(sources))).isEqualTo(bytes);
+    }
+
+    /** Copies each shared part once, since a large model is far too large as a tree. */
+    private static @Nullable Object withoutLocations(@Nullable Object value, Map<Object, Object> copies) {
+        if (value == null || copies.containsKey(value)) {
+            return copies.get(value);
+        }
+        Object copy = switch (value) {
+            case Location _ -> Location.NONE;
+            case Record record -> copyOf(record, copies);
+            case List<?> list ->
+                list.stream().map(item -> withoutLocations(item, copies)).toList();
+            case Set<?> set ->
+                set.stream().map(item -> withoutLocations(item, copies)).collect(Collectors.toSet());
+            case Map<?, ?> map -> new HashMap<>(Maps.transformValues(map, item -> withoutLocations(item, copies)));
+            default -> value;
+        };
+        copies.put(value, copy);
+        return copy;
+    }
+
+    private static Object copyOf(Record record, Map<Object, Object> copies) {
+        try {
+            RecordComponent[] parts = record.getClass().getRecordComponents();
+            Object[] values = new Object[parts.length];
+            for (int index = 0; index < parts.length; index++) {
+                parts[index].getAccessor().setAccessible(true);
+                values[index] = withoutLocations(parts[index].getAccessor().invoke(record), copies);
+            }
+            Constructor<?> constructor = record.getClass()
+                    .getDeclaredConstructor(
+                            Stream.of(parts).map(RecordComponent::getType).toArray(Class<?>[]::new));
+            constructor.setAccessible(true);
+            return constructor.newInstance(values);
+        } catch (ReflectiveOperationException e) {
+            throw new AssertionError(e);
+        }
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.disk.WitnessNote;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -45,6 +47,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     private final ReplicaRunner runner;
     private final ReplicaSupervisor supervisor;
     private final CatalogRequestHandler handler;
+    private final WitnessNote witnessNote;
     private final boolean startedWithCopy;
     private final LeftoverCopies leftovers;
     private @Nullable BatchingLead lead;
@@ -69,6 +72,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
         handler = new CatalogRequestHandler(
                 transport, seat, supervisor, runner, copies, reader, folder, this::batchingLead);
+        witnessNote = new WitnessNote(folder);
         leftovers = new LocalLeftovers(copies, seat, tuning.checkEvery());
     }
 
@@ -143,12 +147,12 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                 .isPresent();
     }
 
-    /** Tells whether this is a member of a catalog to which a leader has added workers. It may wait for the disk. */
-    public boolean hasAppointedMembers() {
+    /** Tells whether this may be a witness, or is a member of a catalog to which a leader has added workers. It may wait for the disk. */
+    public boolean mayBeNeededForHandOver() {
         try {
             Replica replica = runner.replica().orElse(null);
-            return replica != null
-                    && !Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
+            return replica == null ? witnessNote.exists()
+                    : !Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
                             .appointed()
                             .isEmpty();
         } catch (IOException e) {
@@ -156,13 +160,12 @@ public final class CatalogMember implements Catalog, AutoCloseable {
         }
     }
 
-    /** Tells whether this member may still be needed to remove an appointed one that leaves. It asks the leader, and blocks. */
+    /** Tells whether the leader still needs this node to release one that leaves. Only a member waits for an election. It blocks. */
     public boolean isNeededForHandOver() {
-        Optional<Peer> leader = leader();
-        return runner.replica().isPresent()
-                && !new CatalogRequest.IsHandingOver()
-                        .sendToAll(transport, leader.stream().toList(), Census.TIMEOUT)
-                        .containsValue(false);
+        boolean runs = runner.replica().isPresent();
+        Map<Peer, Boolean> replies = new CatalogRequest.IsHandingOver()
+                .sendToAll(transport, runs ? leader().stream().toList() : listedMembers(), Census.TIMEOUT);
+        return replies.isEmpty() ? runs : replies.containsValue(true);
     }
 
     /** Tells whether a power cut would take nothing from this member's log. */

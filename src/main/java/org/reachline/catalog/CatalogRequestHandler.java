@@ -139,7 +139,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     witnessNote.enrol(permit, reach);
                     yield true;
                 }
-                case CatalogRequest.Attest(long permit, Reach reach) -> witnessNote.attest(permit, reach);
+                case CatalogRequest.Attest call -> attest(call);
                 case CatalogRequest.Succession(String former, String successor) -> noteSuccession(former, successor);
                 case CatalogRequest.Get(String key) -> requireLead().get(key).orElse(new byte[0]);
                 case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
@@ -167,6 +167,14 @@ final class CatalogRequestHandler implements AutoCloseable {
             supervisor.hint(call.caller());
         }
         return replica().answer(call);
+    }
+
+    /** Members that were down during a recovery must not start beside the new catalog, whose jobs they would deny. */
+    private Reach attest(CatalogRequest.Attest call) throws IOException {
+        if (seat.lineage().predecessors().contains(call.catalogId())) {
+            throw new IOException("a recovery has replaced that catalog");
+        }
+        return witnessNote.attest(call.permit(), call.reach());
     }
 
     /** The operator may name a successor that a leader has already made a member. */

@@ -106,7 +106,7 @@ final class Healer {
         }
     }
 
-    /** Tells whether the members are being changed since an appointed one leaves. That needs a majority of them to stay for a moment. */
+    /** Tells whether an appointed member or a witness that leaves is being released. That needs it, and a majority, to stay for a moment. */
     boolean isHandingOver() {
         return isHandingOver;
     }
@@ -134,13 +134,19 @@ final class Healer {
             return;
         }
         MemberPlan plan = planFor(members, latest);
-        isHandingOver = plan.awaitsHandOver() || (isHandingOver && !isListStored(members));
+        int copies = RestartPermit.copiesFor(
+                Math.min(members.members().size(), plan.appointments().named(members)));
+        // Once its last witness has gone, a bare majority could neither write nor end the permit.
+        boolean losesWitness = permits.hasWitnessAmong(plan.leavingBesideFewerThan(copies));
+        isHandingOver = losesWitness || plan.awaitsHandOver() || (isHandingOver && !isListStored(members));
+        if (losesWitness) {
+            permits.withdraw();
+        }
         Optional<Peer> change = plan.next(this::isProven);
         if (change.isPresent() && isListStored(members)) {
             make(change.get(), members, plan.appointments());
         } else if (change.isEmpty()) {
-            int size = Math.min(members.members().size(), plan.appointments().named(members));
-            permits.review(members, RestartPermit.copiesFor(size), plan.spares(), replica.reach())
+            permits.review(members, copies, plan.witnesses(), replica.reach())
                     .forEach(worker -> passedOver.put(worker.name(), true));
         }
     }

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +35,7 @@ record MemberPlan(
 
     /** Returns the node to add, or the member to remove. A worker is added only if it {@code isProven}, and is awaited until then. */
     Optional<Peer> next(Predicate<Peer> isProven) {
-        List<Peer> staying =
-                members.members().stream().filter(member -> !isOut(member)).toList();
+        List<Peer> staying = staying();
         List<Peer> spares = spares();
         int named = appointments.named(members);
         boolean grows = named >= LEAST_NAMED_TO_GROW && staying.size() + spares.size() >= FULL_SIZE;
@@ -47,6 +47,7 @@ record MemberPlan(
                 .filter(member -> isOut(member) || (isCalm && appointments.hasAppointed(member)))
                 .min(Comparator.<Peer, Boolean>comparing(member -> !gone.contains(member.name()))
                         .thenComparing(member -> !isOut(member))
+                        .thenComparing(member -> !sharesMachine(member))
                         .thenComparing(member -> member.name().equals(leader)));
         if (members.members().size() > wanted && surplus.isPresent()) {
             return surplus;
@@ -61,9 +62,25 @@ record MemberPlan(
     }
 
     /** Returns one worker of each machine that has no member who stays. */
-    List<Peer> spares() {
-        Set<String> machines = new HashSet<>();
-        members.members().stream().filter(member -> !isOut(member)).forEach(member -> machines.add(member.machine()));
+    private List<Peer> spares() {
+        return workersApartFrom(staying());
+    }
+
+    /** Returns one worker of each machine that has no member. One image of a machine must not take two copies of a write. */
+    List<Peer> witnesses() {
+        return workersApartFrom(members.members());
+    }
+
+    /** Returns the nodes that are being stopped, if the members that stay can write on, but are fewer than so many copies. */
+    Set<String> leavingBesideFewerThan(int copies) {
+        List<Peer> running = members.members().stream()
+                .filter(member -> !quiet.contains(member.name()) && !leaving.contains(member.name()))
+                .toList();
+        return members.hasMajority(running::contains) && running.size() < copies ? leaving : Set.of();
+    }
+
+    private List<Peer> workersApartFrom(List<Peer> nodes) {
+        Set<String> machines = nodes.stream().map(Peer::machine).collect(Collectors.toCollection(HashSet::new));
         return workers.stream()
                 .filter(worker -> members.member(worker.name()).isEmpty() && machines.add(worker.machine()))
                 .toList();
@@ -73,6 +90,15 @@ record MemberPlan(
     boolean awaitsHandOver() {
         return members.members().stream().anyMatch(this::isLeaving)
                 && next(_ -> true).isPresent();
+    }
+
+    private List<Peer> staying() {
+        return members.members().stream().filter(member -> !isOut(member)).toList();
+    }
+
+    private boolean sharesMachine(Peer member) {
+        return members.members().stream()
+                .anyMatch(other -> !other.equals(member) && other.machine().equals(member.machine()));
     }
 
     private boolean isOut(Peer member) {

@@ -95,8 +95,14 @@ final class PermitKeeper {
         });
     }
 
+    boolean hasWitnessAmong(Set<String> names) {
+        return present().stream()
+                .flatMap(permit -> permit.witnesses().stream())
+                .anyMatch(witness -> names.contains(witness.name()));
+    }
+
     private boolean allAnswer(RestartPermit permit) {
-        return new CatalogRequest.Attest(permit.number(), Reach.NONE)
+        return permit.attesting(Reach.NONE)
                         .sendToAll(transport, permit.witnesses(), Census.TIMEOUT)
                         .size()
                 == permit.witnesses().size();

@@ -45,7 +45,7 @@ record PermitQuorum(Transport transport, Replica replica, String catalogId, Dura
             if (time.elapsed().compareTo(askAt) >= 0) {
                 askAt = time.elapsed().multipliedBy(2).plus(REPEAT);
                 for (Peer witness : permit.witnesses()) {
-                    var _ = new CatalogRequest.Attest(permit.number(), reach)
+                    var _ = permit.attesting(reach)
                             .send(transport, witness, patience)
                             .thenRun(() -> attested.set(true));
                 }

@@ -56,7 +56,7 @@ class HealingTest {
     void appointedMembersGiveTheirPlacesUpWhenAllNodesStopSoTheNamedOnesStartAlone() throws IOException {
         try (TestGroup group = withWorkers(3, "v", "w")) {
             group.awaitMembers("a", "b", "c", "v", "w");
-            awaitTrue(group.member("a")::hasAppointedMembers);
+            awaitTrue(group.member("a")::mayBeNeededForHandOver);
 
             group.leaving.addAll(group.runningNames());
             group.awaitMembers("a", "b", "c");

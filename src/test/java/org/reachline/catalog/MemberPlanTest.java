@@ -27,6 +27,7 @@ class MemberPlanTest {
             no successor is on the machine of a member  | abc     | ''        | ''        | c     | c    | AB      | ''
             a named member is never just removed         | abcde   | ''        | ''        | e     | e    | ''      | ''
             a displaced member returns                   | abv     | v         | c         | ''    | ''   | c       | c
+            then the worker on its machine goes          | abzVWZ  | VWZ       | ''        | ''    | ''   | ''      | Z
             the leader is the last to be removed         | vabcdew | vw        | ''        | ''    | ''   | ''      | w
             no live member goes while another is in doubt| abcv    | v         | ''        | c     | ''   | ''      | ''
             """)
@@ -49,6 +50,20 @@ class MemberPlanTest {
                 peers(workers));
 
         assertThat(plan.next(_ -> true).map(Peer::name).orElse("")).as(claim).isEqualTo(next);
+    }
+
+    @Test
+    void noWitnessIsOnTheMachineOfAMemberThatMayReturn() {
+        MemberPlan plan = new MemberPlan(
+                new Group(peers("abc")),
+                new Appointments("", Set.of(), List.of()),
+                "a",
+                names("c"),
+                names("c"),
+                Set.of(),
+                peers("Cw"));
+
+        assertThat(plan.witnesses()).isEqualTo(peers("w"));
     }
 
     @Test

@@ -1,5 +1,10 @@
 package org.reachline.catalog;
 
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.platform.transport.Peer;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -68,6 +73,107 @@ class PowerCutTest {
             group.start(group.names);
 
             assertThat(group.get("link/0")).as("a key that is never merged").isEqualTo("acknowledged");
+        }
+    }
+
+    /** A founding that only the absent member remembers leaves just such a serial on the witness. */
+    @Test
+    void aGroupFoundedWithoutAMemberOutranksEverySerialThatItsWitnessHasReserved() throws Exception {
+        try (TestGroup group = witnessedGroup(5)) {
+            long reserved = new CatalogRequest.Reserve(group.awaitPermit().number(), 7 * GroupId.LEAP)
+                    .call(group.network.join("founder"), MemoryNetwork.peer("w"), Duration.ofMinutes(1));
+            group.stop(List.of("d", "e"));
+            group.put("job", "attested");
+            cutPower(group);
+
+            group.start(RETURNING);
+
+            assertThat(group.awaitRun(group.leader()).group().serial()).isGreaterThan(reserved);
+        }
+    }
+
+    @Test
+    @StdIo
+    void anEmptyDiskDoesNotCountAmongTheMembersThatHaveReturned(StdErr log) throws IOException {
+        try (TestGroup group = witnessedGroup(5)) {
+            cutPower(group);
+            group.wipe("d");
+
+            group.start(RETURNING);
+
+            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("their own, sound disks"));
+            assertThat(group.leads()).isEmpty();
+        }
+    }
+
+    @Test
+    @StdIo
+    void membersThatARecoveryGaveUpDoNotStartWithAWitnessThatKnowsOfIt(StdErr log) throws Exception {
+        try (TestGroup group = witnessedGroup(5)) {
+            group.stop(group.except("e"));
+            List<Peer> recovered = group.admin().recover(List.of(), false).members();
+            group.put("job", "acknowledged");
+            group.stop("w");
+            group.start("w", recovered);
+            awaitTrue(() -> group.member("w").listedMembers().equals(recovered));
+            group.stop("e");
+
+            group.start(group.except("e"));
+
+            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("the witness w"));
+            assertThat(group.leads()).as("the leads that would deny the job").isEmpty();
+        }
+    }
+
+    @Test
+    void aWitnessThatStopsBesideABareMajorityIsReleasedFirst() throws IOException {
+        try (TestGroup group = witnessedGroup(3)) {
+            group.stop(group.except(group.leader()).getFirst());
+
+            group.leaving.add("w");
+            assertThat(group.member("w").mayBeNeededForHandOver()).isTrue();
+            awaitTrue(() -> group.leads().values().stream()
+                    .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
+            awaitTrue(() -> !group.member("w").isNeededForHandOver());
+            group.stop("w");
+
+            group.put("job", "acknowledged");
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a member and a witness that are silent may be starting the catalog with an image of the other",
+            failsWith = "the write of a bare majority")
+    void aBareMajorityWritesOnWithoutItsLastWitness() throws IOException {
+        try (TestGroup group = witnessedGroup(3)) {
+            String leader = group.leader();
+
+            group.stop(List.of("w", group.except(leader).getFirst()));
+
+            assertThat(await(group.member(leader)::lead).confirm())
+                    .as("the write of a bare majority")
+                    .succeedsWithin(Duration.ofSeconds(5));
+        }
+    }
+
+    @Test
+    @StdIo
+    @KnownIssue(
+            because = "a write may be only on the two appointed members, and on a named one that is now an older image",
+            failsWith = "the leads of the named members")
+    void theNamedMembersStartWithoutBothAppointedOnes(StdErr log) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.start(List.of("v", "w"));
+            group.healFromNowOn();
+            group.awaitMembers("a", "b", "c", "v", "w");
+            group.awaitPermit();
+            cutPower(group);
+
+            group.start(group.names);
+
+            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("No answer from: [v, w]"));
+            assertThat(group.leads()).as("the leads of the named members").isNotEmpty();
         }
     }
 

@@ -31,6 +31,9 @@ class RestartPermitModelTest {
         NONE,
         A_MAJORITY_IS_ENOUGH,
         WITNESSES_ARE_NOT_HEARD,
+        ONE_WITNESS_IS_ENOUGH,
+        AN_EMPTY_DISK_COUNTS,
+        NO_GRANT_IS_NEEDED,
         GRANTED_IN_ONE_STEP,
         ENDED_IN_ONE_STEP
     }
@@ -63,7 +66,7 @@ class RestartPermitModelTest {
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
     void eachPartOfTheRuleIsNeeded(Flaw flaw) {
-        assertThat(runs(3, 3, 1, flaw)).anyMatch(run -> run.denials > 0);
+        assertThat(runs(3, 3, flaw == Flaw.ONE_WITNESS_IS_ENOUGH ? 2 : 1, flaw)).anyMatch(run -> run.denials > 0);
         assertThat(runs(5, 5, 2, flaw)).anyMatch(run -> run.denials > 0);
     }
 
@@ -167,10 +170,16 @@ class RestartPermitModelTest {
         private void foundWithout(int absent, List<Log> found) {
             Log best = found.get(absent == 0 ? 1 : 0);
             for (int member = 0; member < members; member++) {
-                best = member != absent && Log.ORDER.compare(found.get(member), best) > 0 ? found.get(member) : best;
+                boolean isRead = member != absent && !(flaw == Flaw.AN_EMPTY_DISK_COUNTS && member == members - 1);
+                best = isRead && Log.ORDER.compare(found.get(member), best) > 0 ? found.get(member) : best;
             }
-            boolean goesAhead = best.permit == Permit.GRANTED;
-            for (int witness = members; witness < found.size() && flaw != Flaw.WITNESSES_ARE_NOT_HEARD; witness++) {
+            boolean goesAhead = flaw == Flaw.NO_GRANT_IS_NEEDED ? best.permit != Permit.ABSENT : best.permit == Permit.GRANTED;
+            int heard = switch (flaw) {
+                case WITNESSES_ARE_NOT_HEARD -> 0;
+                case ONE_WITNESS_IS_ENOUGH -> 1;
+                default -> found.size() - members;
+            };
+            for (int witness = members; witness < members + heard; witness++) {
                 goesAhead &= Log.ORDER.compare(found.get(witness), best) <= 0;
             }
             foundings += goesAhead ? 1 : 0;

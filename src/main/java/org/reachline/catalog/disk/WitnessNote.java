@@ -25,6 +25,11 @@ public record WitnessNote(CatalogFolder catalog) {
         }
     }
 
+    /** Tells whether this node has ever been enrolled. For any thread. */
+    public boolean exists() {
+        return Files.isDirectory(folder());
+    }
+
     /** Makes this node a witness of a new permit, and of no other. */
     public void enrol(long permit, Reach reach) throws IOException {
         write(new Note(permit, reach, 0));

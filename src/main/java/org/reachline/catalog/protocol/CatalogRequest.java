@@ -79,14 +79,14 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** Tells the leader that the operator has decided whether a node is a member, so that no leader undoes that. */
     record Decided(String name) implements CatalogRequest<Boolean> {}
 
-    /** Asks the leader whether it is changing the members since an appointed one leaves. */
+    /** Asks the leader whether it is releasing an appointed member or a witness that leaves. */
     record IsHandingOver() implements CatalogRequest<Boolean> {}
 
     /** Makes a node a witness of a new {@link RestartPermit}. */
     record Enrol(long permit, Reach reach) implements CatalogRequest<Boolean> {}
 
     /** Has a permit's witness store that the log goes at least this far. The reply is the furthest that it has stored. */
-    record Attest(long permit, Reach reach) implements CatalogRequest<Reach> {}
+    record Attest(String catalogId, long permit, Reach reach) implements CatalogRequest<Reach> {}
 
     /** Has a permit's witness store a serial for a founding without a member, beyond one that the founder has seen. That serial is the reply. */
     record Reserve(long permit, long seen) implements CatalogRequest<Long> {}

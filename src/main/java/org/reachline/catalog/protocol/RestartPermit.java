@@ -39,6 +39,11 @@ public record RestartPermit(
         return new RestartPermit(catalogId, number, members, witnesses, copies, isGranted);
     }
 
+    /** Returns the call that has a witness store a reach. */
+    public CatalogRequest.Attest attesting(Reach reach) {
+        return new CatalogRequest.Attest(catalogId, number, reach);
+    }
+
     /** Tells whether these members may be founded without one of them. */
     public boolean allowsFoundingOf(Group listed) {
         return granted && members.isSameAs(listed);

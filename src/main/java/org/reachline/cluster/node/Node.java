@@ -178,19 +178,20 @@ public final class Node implements AutoCloseable {
      */
     public void handOver() {
         Stopwatch watch = Stopwatch.createStarted();
-        boolean hadAppointedMembers = catalog.hasAppointedMembers();
+        boolean mayBeNeeded = false;
         engine.beginToLeave();
         do {
+            mayBeNeeded = mayBeNeeded || catalog.mayBeNeededForHandOver();
             // A new leader must hear it too.
             sayFarewell(false);
             Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
         } while (!closed
                 && (((!worker.idle() || engine.holdsWantedFiles()) && worker.hearsLeader())
-                        || (hadAppointedMembers && catalogNeedsMe(watch.elapsed())))
+                        || (mayBeNeeded && catalogNeedsMe(watch.elapsed())))
                 && watch.elapsed().compareTo(HANDOVER) < 0);
     }
 
-    /** If a whole cluster is stopped, its appointed members are removed first, so that the named ones can start again without them. */
+    /** If a whole cluster is stopped, its appointed members are removed first, so that the named ones can start again without them. A witness stays while a bare majority needs it. */
     private boolean catalogNeedsMe(Duration waited) {
         return waited.compareTo(TIME_TO_HEAR_FAREWELLS) < 0 || catalog.isNeededForHandOver();
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.reachline.check.JudgingRules;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;

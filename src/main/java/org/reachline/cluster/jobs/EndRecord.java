@@ -1,6 +1,6 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.check.JudgingRules;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
-import org.reachline.check.JudgingRules;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.Packed;

@@ -1,6 +1,6 @@
 package org.reachline.cluster.protocol;
 
-import org.reachline.check.JudgingRules;
+import org.reachline.model.task.JudgingRules;
 
 /** What two builds must share to work in one cluster, beyond the version of their links. */
 public final class Protocols {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.store.Cbor;
-import org.reachline.platform.store.Release;
+import org.reachline.model.task.JudgingRules;
 
 /**
  * An entry of the checkpoint log: where a manifest is.
@@ -18,18 +18,15 @@ import org.reachline.platform.store.Release;
  */
 record Pointer(
         String release, CheckpointId id, StoredFile manifest, long busyNanos, long states, List<Stranded> stranded) {
-    /** Raise it when a checkpoint's files, or the shard that a state belongs to, change. */
+    /** Raise it when a checkpoint's files, the packing of states or their shards change. {@code SavedCheckpointsTest} resumes samples of it. */
     private static final int VERSION = 1;
 
     /** A checkpoint that could not be read for want of one file, of which a silent node may have a copy. */
     record Stranded(Pointer pointer, StoredFile missing) {}
 
-    /**
-     * Names what a build must share to read the files. How states are packed follows from the code, and a checkpoint that is misread could still have
-     * the right number of states. So any change to that code counts too, whether or not somebody has raised the version.
-     */
+    /** Names what a build must share to resume the files. A search that an engine with a mended fault began may lack states, so the rules count too. */
     static String format() {
-        return VERSION + "/" + Release.packing();
+        return VERSION + "/" + JudgingRules.CURRENT.engines();
     }
 
     Stranded strandedBy(StoredFile missing) {

@@ -7,7 +7,6 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.URISyntaxException;
-import java.net.URL;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.function.Supplier;
@@ -15,11 +14,7 @@ import java.util.zip.ZipFile;
 
 /** The version of this program, such as {@code 0.3.0+3fa41c07}. The part after the plus tells builds apart. */
 public final class Release {
-    private static final String UNPACKED = "development";
     private static final Supplier<String> VERSION = Suppliers.memoize(Release::read);
-
-    /** Tells builds apart by their classes under {@code states} alone. */
-    private static final Supplier<String> PACKING = Suppliers.memoize(() -> digestOwnJar("org/reachline/states/"));
 
     private Release() {}
 
@@ -27,17 +22,11 @@ public final class Release {
         return VERSION.get();
     }
 
-    /** Is the same for two builds that have the same code for holding and packing states. */
-    public static String packing() {
-        return PACKING.get();
-    }
-
-    /** Digests the names and checksums in a folder of a jar, so the same code gives the same build whenever it was packed. */
-    static String build(Path jar, String folder) throws IOException {
+    /** Digests the names and checksums in a jar, so the same code gives the same build whenever it was packed. */
+    static String build(Path jar) throws IOException {
         Hasher hasher = Hashing.sha256().newHasher();
         try (ZipFile entries = new ZipFile(jar.toFile())) {
             entries.stream()
-                    .filter(entry -> entry.getName().startsWith(folder))
                     .sorted(Comparator.comparing(entry -> entry.getName()))
                     .forEach(entry -> hasher.putString(entry.getName(), UTF_8).putLong(entry.getCrc()));
         }
@@ -45,17 +34,17 @@ public final class Release {
     }
 
     private static String read() {
-        return isPacked() ? Release.class.getPackage().getImplementationVersion() + "+" + digestOwnJar("") : UNPACKED;
-    }
-
-    private static boolean isPacked() {
-        return Release.class.getPackage().getImplementationVersion() != null;
-    }
-
-    private static String digestOwnJar(String folder) {
+        String version = Release.class.getPackage().getImplementationVersion();
+        if (version == null) {
+            return "development";
+        }
         try {
-            URL jar = Release.class.getProtectionDomain().getCodeSource().getLocation();
-            return isPacked() ? build(Path.of(jar.toURI()), folder) : UNPACKED;
+            return version + "+"
+                    + build(Path.of(Release.class
+                            .getProtectionDomain()
+                            .getCodeSource()
+                            .getLocation()
+                            .toURI()));
         } catch (IOException | URISyntaxException e) {
             throw new IllegalStateException("cannot read this program's own jar", e);
         }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.check.Findings;
-import org.reachline.check.JudgingRules;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.exit.ExitCode;

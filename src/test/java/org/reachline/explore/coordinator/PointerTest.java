@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.model.task.JudgingRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,11 +19,14 @@ class PointerTest {
     record NumberedPointer(int version, CheckpointId id, List<Peer> holders, long busyNanos) {}
 
     @Test
-    void onlyTheBuildThatWroteACheckpointResumesIt() {
+    void aCheckpointOfAnotherFormatOrOfOtherRulesOfJudgingIsNotResumed() {
         Pointer own = new Pointer(Pointer.format(), ID, MANIFEST, 9, 0, List.of());
+        int rules = JudgingRules.CURRENT.engines();
+        String earlierRules = Pointer.format().replace("/" + rules, "/" + (rules - 1));
         List<byte[]> entries = List.of(
                 Cbor.write(new NumberedPointer(5, ID, MANIFEST.holders(), 9)),
                 Cbor.write(new Pointer(Pointer.format() + "0", ID, MANIFEST, 9, 0, List.of())),
+                Cbor.write(new Pointer(earlierRules, ID, MANIFEST, 9, 0, List.of())),
                 Cbor.write(own));
         assertThat(Pointer.readAll(entries)).containsExactly(own);
     }

@@ -68,7 +68,10 @@ final class SearchSimulation {
     private final int calmMillis;
     private int faultsLeft;
     private int resizesLeft;
-    private long attempt;
+
+    /** The number of the latest attempt. A test may raise it. */
+    long attempt;
+
     private Exploration current;
     private Peer leader;
 

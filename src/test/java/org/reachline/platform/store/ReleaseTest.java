@@ -22,16 +22,7 @@ class ReleaseTest {
                 .isNotEqualTo(build("edit", 0));
     }
 
-    @Test
-    void aChangeOutsideAFolderLeavesThatFoldersDigest() throws IOException {
-        assertThat(build("code", 0, "states/")).isEqualTo(build("edit", 0, "states/"));
-    }
-
     private String build(String content, long packedMillis) throws IOException {
-        return build(content, packedMillis, "");
-    }
-
-    private String build(String content, long packedMillis, String part) throws IOException {
         Path jar = folder.resolve(content + packedMillis);
         try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(jar))) {
             ZipEntry entry = new ZipEntry("Main.class");
@@ -39,6 +30,6 @@ class ReleaseTest {
             out.putNextEntry(entry);
             out.write(content.getBytes(UTF_8));
         }
-        return Release.build(jar, part);
+        return Release.build(jar);
     }
 }

@@ -1,4 +1,4 @@
-package org.reachline.check;
+package org.reachline.model.task;
 
 /**
  * The numbers of the rules by which a result was judged. A cluster keeps them with each result, and shows a pass that

@@ -28,9 +28,6 @@ import org.reachline.platform.transport.Peer;
  * they are the last to get any, and the larger the cluster the less they get.
  */
 final class Fleet {
-    /** From this many nodes on, a majority of the members, and at least three, take only work that cannot do without them. */
-    private static final int SHIELDED_MEMBERS_NODES = 8;
-
     /** From this many nodes on, members drive no jobs and hold no part of the store. */
     private static final int SPARED_MEMBERS_NODES = 12;
 
@@ -40,7 +37,6 @@ final class Fleet {
     /** From this many nodes on, no member does. */
     private static final int DEDICATED_MEMBERS_NODES = 200;
 
-    private static final int LEAST_SHIELDED_MEMBERS = 3;
     private static final int SPARES = 3;
     private static final int REMEMBERED_LOSSES = 1_000;
 
@@ -54,6 +50,7 @@ final class Fleet {
     final boolean local;
 
     final HeapTrials heapTrials = new HeapTrials();
+    final MemberShield shield = new MemberShield();
 
     /** The names of the members that a leader has chosen. */
     Set<String> appointed = Set.of();
@@ -71,7 +68,6 @@ final class Fleet {
     private final Map<WorkerHost, Missing> silentDisks = new HashMap<>();
 
     private Set<String> catalog = Set.of();
-    private Set<String> shielded = Set.of();
     private List<WorkerHost> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
@@ -91,12 +87,7 @@ final class Fleet {
     void setCatalog(List<Peer> members) {
         catalog = members.stream().map(Peer::name).collect(Collectors.toSet());
         hosts.values().forEach(host -> host.catalogMember = isMember(host));
-        shielded = catalog.stream()
-                .sorted(Comparator.<String, Boolean>comparing(name -> !name.equals(leader.name()))
-                        .thenComparing(appointed::contains)
-                        .thenComparing(Comparator.naturalOrder()))
-                .limit(Math.max(LEAST_SHIELDED_MEMBERS, catalog.size() / 2 + 1))
-                .collect(Collectors.toSet());
+        shield.choose(catalog, leader.name(), appointed);
     }
 
     /** Notes that the cluster may have had this many nodes just now. */
@@ -233,6 +224,7 @@ final class Fleet {
     void add(WorkerHost host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
+        shield.noteJoined(host);
         missing.remove(host.peer().name());
         lostAtMillis.remove(host.peer().name());
         host.catalogMember = isMember(host);
@@ -242,6 +234,7 @@ final class Fleet {
     WorkerHost remove(String name, long nowMillis) {
         usableUntilMillis = Long.MIN_VALUE;
         WorkerHost host = requireNonNull(hosts.remove(name));
+        shield.noteLost(host, size() + 1, nowMillis);
         reviewBuilds();
         noteLost(name, nowMillis);
         if (host.drained) {
@@ -301,6 +294,7 @@ final class Fleet {
     List<WorkerHost> usable(long nowMillis) {
         if (nowMillis >= usableUntilMillis) {
             usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
+            shield.review(nowMillis);
             List<WorkerHost> roomy = withDisk();
             usable = (membersNeeded ? roomy : unshielded(roomy))
                     .stream()
@@ -311,16 +305,40 @@ final class Fleet {
         return usable;
     }
 
-    /** Leaves out the members that are kept from work, so that no job can take the catalog down, unless only they are left to do it. */
-    List<WorkerHost> unshielded(List<WorkerHost> candidates) {
+    /**
+     * Leaves out the members that are kept from work, unless only they are left to do it. If the others have crashed, the work may have caused
+     * that. It then waits for their restart, and gets one member while the catalog can spare it.
+     */
+    private List<WorkerHost> unshielded(List<WorkerHost> candidates) {
         List<WorkerHost> others =
-                candidates.stream().filter(host -> !shields(host)).toList();
-        return others.stream().allMatch(WorkerHost::leaving) ? candidates : others;
+                candidates.stream().filter(host -> !shield.covers(host, size())).toList();
+        if (others.size() == candidates.size() || !others.stream().allMatch(WorkerHost::leaving)) {
+            return others;
+        }
+        if (shield.crashedNodes() == 0) {
+            return candidates;
+        }
+        return shield.restartIsOverdue() ? standIn(candidates).toList() : List.of();
+    }
+
+    /** Returns the one member that work under suspicion may have, if the catalog can spare it. It is the same for all work. */
+    private Stream<WorkerHost> standIn(List<WorkerHost> candidates) {
+        return candidates.stream()
+                .filter(host -> isMember(host) && !leads(host) && !host.leaving() && catalogOutlivesALoss())
+                .limit(1);
     }
 
     /** Returns those of the {@linkplain #usable usable} nodes that any work may have. */
     List<WorkerHost> openToAll(List<WorkerHost> usableNodes) {
         return membersNeeded ? unshielded(usableNodes) : usableNodes;
+    }
+
+    /** Returns those that are {@linkplain #openToAll open to all}, with a member among them. Under three members none can be spared, so it is all. */
+    List<WorkerHost> openToTrial(List<WorkerHost> usableNodes) {
+        List<WorkerHost> open = catalog.size() < 3 ? usableNodes : openToAll(usableNodes);
+        return open.stream().anyMatch(this::isMember)
+                ? open
+                : Stream.concat(open.stream(), standIn(usableNodes)).toList();
     }
 
     /** Says whether some run cannot do without the shielded members. They are usable only then. */
@@ -361,10 +379,6 @@ final class Fleet {
     private Predicate<WorkerHost> heardJustBefore(long nowMillis) {
         long sinceMillis = nowMillis - quietMillis();
         return host -> host.heardMillis > sinceMillis;
-    }
-
-    private boolean shields(WorkerHost host) {
-        return size() >= SHIELDED_MEMBERS_NODES && shielded.contains(host.peer().name());
     }
 
     private boolean works(WorkerHost host) {

@@ -219,13 +219,13 @@ final class Run {
      * try that tells bad nodes from work that ends them.
      */
     boolean reviewNeedOfMembers(int otherNodes, int otherCores) {
-        needsMembers = spread() > otherNodes || retries.coresForMemory() > otherCores || suspicion.wasTriedInVain();
-        return needsMembers;
+        needsMembers = spread() > otherNodes || retries.coresForMemory() > otherCores;
+        return needsMembers || suspicion.wasTriedInVain();
     }
 
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
     List<WorkerHost> allowedAmong(List<WorkerHost> offered, Fleet fleet, long nowMillis) {
-        List<WorkerHost> usable = needsMembers ? offered : fleet.openToAll(offered);
+        List<WorkerHost> usable = needsMembers ? offered : suspicion.wasTriedInVain() ? fleet.openToTrial(offered) : fleet.openToAll(offered);
         return fleet.heapTrials.openTo(
                 task.waiters,
                 attempt == null

@@ -332,10 +332,12 @@ public final class Scheduler {
 
     private void reviewNeedOfMembers() {
         List<WorkerHost> others = fleet.openToAll(fleet.usable(now()));
-        int cores = WorkerHost.coresOf(others);
+        // The members take the place of no node that has crashed, since the run may have crashed it.
+        int nodes = others.size() + fleet.shield.crashedNodes();
+        int cores = WorkerHost.coresOf(others) + fleet.shield.crashedCores();
         boolean needed = false;
         for (Run run : runs.all()) {
-            needed |= run.reviewNeedOfMembers(others.size(), cores);
+            needed |= run.reviewNeedOfMembers(nodes, cores);
         }
         fleet.noteMembersNeeded(needed);
     }

@@ -321,13 +321,11 @@ class SchedulingTest {
         cluster.finish(HOUR_MILLIS);
         assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 200_000_000);
-        assertThat(cluster.attempts).hasSizeLessThanOrEqualTo(2 * 8);
         for (int task = 0; task < 8; task++) {
-            long reached = 0;
-            for (SimulatedAttempt turn : attemptsAt(cluster, task)) {
-                assertThat(turn.resumedStates).isEqualTo(reached);
-                reached = turn.progress().states();
-            }
+            List<SimulatedAttempt> turns = attemptsAt(cluster, task);
+            assertThat(turns).hasSizeBetween(1, 2);
+            assertThat(turns.getLast().resumedStates)
+                    .isEqualTo(turns.size() == 1 ? 0 : turns.getFirst().progress().states());
         }
     }
 

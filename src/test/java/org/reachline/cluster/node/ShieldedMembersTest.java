@@ -1,0 +1,101 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.task.CheckOptions;
+
+/** From eight nodes on, a job that crashes every node that it gets leaves the catalog its majority. */
+class ShieldedMembersTest {
+    private static final int SECONDS = 500;
+    private static final int SECONDS_UNTIL_CRASH = 8;
+    private static final int SECONDS_TO_RESTART = 10;
+
+    @ParameterizedTest
+    @CsvSource({"8, 1, true", "8, 1, false", "8, 40, true", "8, 40, false", "20, 1, false", "20, 40, true"})
+    void aJobThatCrashesAllItsNodesTakesAtMostOneMemberAtATime(int nodes, int tasks, boolean restarted) {
+        for (Consumer<SimulatedNode> crash : List.<Consumer<SimulatedNode>>of(SimulatedNode::kill, SimulatedNode::breakDown)) {
+            Simulation cluster = Simulation.settled(nodes);
+            cluster.submit("ann", CheckOptions.DEFAULT, tasks(tasks));
+
+            assertThat(mostMembersDown(cluster, crash, restarted)).isLessThan(2);
+        }
+    }
+
+    @Test
+    void oneMemberStandsInForWorkersThatStayAwayAndLaterAllDo() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.submit("ann", CheckOptions.DEFAULT, tasks(9));
+        cluster.time.pass(5_000);
+        cluster.nodes.stream().skip(3).forEach(SimulatedNode::kill);
+
+        cluster.time.pass(20_000);
+        assertThat(busyNodes(cluster)).isEmpty();
+        cluster.time.pass(20_000);
+        assertThat(busyNodes(cluster)).hasSize(1);
+        cluster.time.pass(300_000);
+        assertThat(busyNodes(cluster)).hasSize(3);
+    }
+
+    @Test
+    void theMembersWorkAtOnceWhenAllWorkersAreStopped() {
+        Simulation cluster = Simulation.settled(8);
+        cluster.nodes.stream().skip(3).forEach(SimulatedNode::stop);
+        cluster.submit("ann", CheckOptions.DEFAULT, tasks(9));
+
+        cluster.time.pass(5_000);
+
+        assertThat(busyNodes(cluster)).hasSize(3);
+    }
+
+    private static long mostMembersDown(Simulation cluster, Consumer<SimulatedNode> crash, boolean restarted) {
+        Map<SimulatedNode, Integer> busySeconds = new HashMap<>();
+        long most = 0;
+        for (int second = 0; second < SECONDS; second++) {
+            cluster.time.pass(1_000);
+            List<SimulatedNode> busy = busyNodes(cluster);
+            for (SimulatedNode node : cluster.nodes) {
+                boolean isAlive = node.life().alive();
+                int seconds = isAlive && !busy.contains(node) ? 0 : busySeconds.getOrDefault(node, 0) + 1;
+                busySeconds.put(node, seconds);
+                if (isAlive && seconds >= SECONDS_UNTIL_CRASH) {
+                    groupsWith(cluster, node).forEach(crash);
+                } else if (!isAlive && restarted && seconds >= SECONDS_UNTIL_CRASH + SECONDS_TO_RESTART) {
+                    node.restart();
+                    busySeconds.remove(node);
+                }
+            }
+            most = Math.max(most, cluster.members.stream().filter(member -> !cluster.node(member).life().alive()).count());
+        }
+        return most;
+    }
+
+    private static List<SimulatedNode> groupsWith(Simulation cluster, SimulatedNode node) {
+        return groups(cluster).filter(group -> group.contains(node)).flatMap(List::stream).distinct().toList();
+    }
+
+    private static List<SimulatedNode> busyNodes(Simulation cluster) {
+        return groups(cluster).flatMap(List::stream).distinct().toList();
+    }
+
+    private static Stream<List<SimulatedNode>> groups(Simulation cluster) {
+        return cluster.attempts.stream()
+                .filter(SimulatedAttempt::running)
+                .map(attempt -> attempt.group.members().stream()
+                        .map(member -> member.node())
+                        .filter(node -> node.life().alive())
+                        .toList());
+    }
+
+    private static List<SimulatedTask> tasks(int count) {
+        return IntStream.range(0, count).mapToObj(id -> SimulatedTask.of(id, 1e9)).toList();
+    }
+}

@@ -50,14 +50,36 @@ so there the founder first waits the 30 s for which a note counts. The new group
 could outrank the later group, by its serial. A second reading of the argument found this, and no test. Now a founding without a member raises the serial by 2^32, and has the witnesses store it first. `PowerCutTest` has the case.
 
 **The model** is `RestartPermitModelTest`. It was written after the argument and beside the code, and changed neither. It has elections and lost entries, and no messages. After each acknowledgement in 400 seeded histories,
-it tries every absent member with every *f* disks at every earlier state. It finds no denial for seven layouts. It finds some if a majority is enough, if the witnesses are not heard, or if the permit is granted or ended in one step.
+it tries every absent member with every *f* disks at every earlier state. It finds no denial for seven layouts. It finds some if a majority is enough, if no witness or only one is heard, if an empty disk counts, if no grant is needed, or if the permit is granted or ended in one step.
 
 ## Where it still stalls, or could be wrong
 
 - Without a worker on a further machine there is no witness. Three or five named members then need all of them, as before. `UnavoidableLossTest` marks that.
 - So does a power cut within the second or two of a change of members, or one from which a witness stays away too. A catalog that has grown cannot start without both of its appointed members.
 - The model has one group and fixed members. Foundings and changes of members are only argued, and tortured.
-- A recovery on one member does not reach the others while they are down. If they all return and it stays away, they now start beside it, as a majority that was cut off always could.
+- A recovery on one member does not reach the others while they are down. If they all return and it stays away, they start beside it, unless a witness has heard of the recovery. A catalog that has grown has no witness.
+
+Two of these stalls are new for three named members, and `PowerCutTest` marks both. Neither can be mended without giving up something else.
+
+| Stall | Why |
+|---|---|
+| The named members do not start without both appointed ones | A, V and W may write while B and C are off. If A then goes back to an image, the three named disks are as after a plain power cut. So either two named members may not fail together, which is the point of five, or one image does harm. |
+| A bare majority does not write without its last witness | The silent member and witness may be founding a group with an image of one of the two. |
+
+## What a tester found
+
+A second model read the rule and attacked it.
+
+| Fault | Mend |
+|---|---|
+| **A wrong answer.** After a recovery on one member, the others returned while it was away, and served the old catalog. They denied the later jobs, although their witness belonged to the new catalog. 0.6.0 had waited. | A witness refuses a catalog that it knows to be replaced. |
+| A witness that got `TERM` beside a bare majority stalled the catalog. | It stays until the leader has ended the permit. |
+| When a named member returned, its stand-in on the same machine could stay, and another be removed. A witness could be on a silent member's machine. One image then took two copies. | The member that shares a machine goes first, and no witness is on any member's machine. |
+
+It also ran real processes, each in a network namespace, for ten minutes on each of three layouts: three named members with three workers or one, and five with two.
+Clients of every node submitted and read jobs, and made and revoked tokens. The faults were cuts of links in one or both directions, a cut-off leader beside a restart of all others,
+power cuts near a replacement, and writes to a bare majority of which one then stayed away and *f* went back to images, also beside a witness with an empty or restored disk.
+No job was denied, no result or token lost, and no revoked token worked. Where the witness knew better, the members waited.
 
 ## Healing
 

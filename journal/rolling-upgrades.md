@@ -11,7 +11,11 @@ The leader refused a node of any other build, even for one changed line of the l
 | Links | Their version, as before | |
 | Messages, tasks and answers | `Protocols.VERSION` | It includes `JudgingRules`, since the leader stores its own rules with a result that any node has computed. A release that mends a wrong pass thus needs a full stop. |
 | The nodes of one search | The build | How states are packed and placed follows from the code. |
-| A checkpoint | A version, and the digest of the classes under `states` | A version alone relies on somebody's memory, and a checkpoint that is misread can still have the right count. A change under `states` now costs the checkpoints, and any other does not. |
+| A checkpoint | Its format's version, and the engines' number in `JudgingRules` | See below. |
+
+At first a checkpoint also carried a digest of the classes under `states`, so as not to rely on somebody's memory. That was too much and too little. Some 30 commits since 0.6.0 have touched that package.
+But a release that mended a missed step elsewhere would have resumed a search that lacked its states. Now the rules of judging count, and `SavedCheckpointsTest` resumes stored samples
+of five ways to hold states to the right answer. A change that those small models do not show still relies on memory.
 
 ## Placing groups
 

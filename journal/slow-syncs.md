@@ -35,6 +35,6 @@ An election had a fixed time too, so a leader that was lost during slow syncs go
 | Ask for the votes early, outside Ratis | Not built. The voters would have to be kept from standing meanwhile, which is a second protocol. |
 | **Timeouts that follow the measured sync** | Built, as `ElectionPace`. A member without a leader times a sync, and gives an election three of them, up to 10 s. |
 
-Ratis 3.3.0 fixes its timeouts at the start, except those of a first election. So the class sets that private flag by reflection, and fails at once under a Ratis that lacks it.
+Ratis 3.3.0 fixes its timeouts at the start, except those of a first election. So the class sets that private flag by reflection, and fails at once under a Ratis that lacks it. `SlowSyncTest` fails if the flag has no effect.
 On three real processes with syncs of 2.5 s, the first job after the leader's loss was taken after 24 s (one run).
 A founder waits longer while a member elects slowly. With syncs of over about 5 s an election can still fail.

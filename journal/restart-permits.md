@@ -73,6 +73,7 @@ A second model read the rule and attacked it.
 | Fault | Mend |
 |---|---|
 | **A wrong answer.** After a recovery on one member, the others returned while it was away, and served the old catalog. They denied the later jobs, although their witness belonged to the new catalog. 0.6.0 had waited. | A witness refuses a catalog that it knows to be replaced. |
+| A leader that lost its network just before its power found its witness silent, and logged the end of the permit. Its copy was then the best, so four of five did not start. Two tests failed by chance for that. | It confirms its lead first. A witness that goes down seconds before the members still ends the permit. |
 | A witness that got `TERM` beside a bare majority stalled the catalog. | It stays until the leader has ended the permit. |
 | When a named member returned, its stand-in on the same machine could stay, and another be removed. A witness could be on a silent member's machine. One image then took two copies. | The member that shares a machine goes first, and no witness is on any member's machine. |
 

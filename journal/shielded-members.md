@@ -22,8 +22,11 @@ Work needs them for a `--spread` beyond the other nodes, for their memory, or fo
 It counted the nodes in session. A tester, a model, simulated jobs that crash every node that they get. Once the workers were down the cluster counted as small, the job got the members, and all three were dead 15 s after its start.
 That was so on 20 nodes too, and also if the workers were back within 10 s.
 
-Now crashed nodes count for five minutes. With only members left, work waits 30 s for a restart, and then gets one member that the catalog can spare. If that crashes too, the others stay shielded until a node joins.
-The try that tells bad nodes from a bad job uses the same member for all tasks, where each had taken its own. In 32 simulated cases, 17 lost the majority before and none does now. `ShieldedMembersTest` keeps a part of them.
+Now crashed nodes count for two minutes. With only members left, work waits 30 s for a restart, and then gets one member that the catalog can spare. If that is seen to break down too, the others stay shielded until a node joins.
+The try that tells bad nodes from a bad job uses the same member for all tasks, where each had taken its own. `ShieldedMembersTest` has such jobs.
+
+Of 32 simulated cases, 17 had lost the majority. None did with five minutes, and with the shield kept after any crash of the stand-in. But `OrdinaryFaultsTest` then failed: a job whose nodes are all killed by chance, a member too, must go on.
+No leader can tell that from a job that kills its nodes without a sign. So such a job still takes the majority after two minutes, if nobody restarts any node.
 
 The cost: if all workers crash at once for another reason, the members take over late. Workers that get `TERM` cause no wait. A new leader does not know of the earlier crashes.
 

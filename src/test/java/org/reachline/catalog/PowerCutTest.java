@@ -178,6 +178,23 @@ class PowerCutTest {
     }
 
     @Test
+    void theyStartThoughTheLeaderLostItsNetworkBeforeItsPower() throws IOException {
+        try (TestGroup group = witnessedGroup(5)) {
+            group.put("job", "acknowledged");
+            String leader = group.leader();
+            String absent = group.except(leader).getFirst();
+            group.runningNames().forEach(group.network::leave);
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            cutPower(group);
+
+            group.start(group.except(absent));
+            group.start("w");
+
+            assertThat(group.get("job")).isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
     void oneOfThreeMayRestartWhileAnotherIsDead() throws IOException {
         try (TestGroup group = witnessedGroup(3)) {
             group.stop("a");

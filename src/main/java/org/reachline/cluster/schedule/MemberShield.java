@@ -16,8 +16,8 @@ final class MemberShield {
 
     private static final int LEAST_MEMBERS = 3;
 
-    /** The crashed nodes count until none has crashed for this long. */
-    private static final long RETURN_MILLIS = 300_000;
+    /** The crashed nodes count until none has crashed for this long. Silent crashes may have any cause, and must hold up no job for longer. */
+    private static final long RETURN_MILLIS = 120_000;
 
     /** A node that is restarted by itself is back within this time. */
     private static final long RESTART_MILLIS = 30_000;
@@ -29,7 +29,7 @@ final class MemberShield {
     private long crashedAtMillis;
     private boolean restartIsOverdue;
 
-    /** Whether a member has crashed at work too, after all other nodes. The rest then stay shielded until some node joins. */
+    /** Whether a member has broken down too, after all other nodes. The rest then stay shielded until some node joins. */
     private boolean lostStandIn;
 
     /** Chooses the leader, and then the members that no leader has appointed. */
@@ -54,7 +54,7 @@ final class MemberShield {
             crashed.put(host.peer().name(), host.cores());
             crashedAtMillis = nowMillis;
             restartIsOverdue = false;
-            lostStandIn |= nodes <= shielded.size() && !(host.attempts.isEmpty() && host.driven.isEmpty());
+            lostStandIn |= nodes <= shielded.size() && host.causeOfLoss() == NodeLoss.Cause.FAILED;
         }
     }
 

@@ -106,11 +106,11 @@ final class AbsentMember {
             return Optional.of("no worker on another machine is a witness of the last writes");
         }
         List<Peer> witnesses = permit.get().witnesses();
-        Map<Peer, Reach> attested = permit.get().attesting(Reach.NONE)
-                .sendToAll(transport, witnesses, Census.TIMEOUT);
+        Map<Peer, Reach> attested = permit.get().attesting(Reach.NONE).sendToAll(transport, witnesses, Census.TIMEOUT);
         return witnesses.stream()
                 .flatMap(witness -> !attested.containsKey(witness)
-                        ? Stream.of("the witness %s is silent too, or has lost its disk, or knows of a recovery".formatted(witness.name()))
+                        ? Stream.of("the witness %s is silent too, or has lost its disk, or knows of a recovery"
+                                .formatted(witness.name()))
                         : copy.reaches(attested.get(witness))
                                 ? Stream.empty()
                                 : Stream.of("the witness %s knows of later writes".formatted(witness.name())))

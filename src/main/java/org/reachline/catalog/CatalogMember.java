@@ -1,7 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.disk.WitnessNote;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -9,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.disk.Notebook;
 import org.reachline.catalog.disk.Seed;
+import org.reachline.catalog.disk.WitnessNote;
 import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
@@ -151,7 +151,8 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     public boolean mayBeNeededForHandOver() {
         try {
             Replica replica = runner.replica().orElse(null);
-            return replica == null ? witnessNote.exists()
+            return replica == null
+                    ? witnessNote.exists()
                     : !Appointments.of(replica.read(table -> table.get(Appointments.KEY)), id(), replica.members())
                             .appointed()
                             .isEmpty();

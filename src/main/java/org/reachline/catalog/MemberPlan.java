@@ -1,12 +1,12 @@
 package org.reachline.catalog;
 
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
 

@@ -89,7 +89,8 @@ final class PermitKeeper {
     /** Afterwards a majority is enough for a write, and a founding needs all members. */
     void withdraw() {
         present().ifPresent(permit -> {
-            // A leader that has lost its network, as at the start of a power cut, must not leave the best copy without the grant.
+            // A leader that has lost its network, as at the start of a power cut, must not leave the best copy without
+            // the grant.
             lead.confirm().join();
             write(permit.withGrant(false));
             lead.write(Map.of(), Set.of(RestartPermit.KEY)).join();

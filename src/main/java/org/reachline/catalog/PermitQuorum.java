@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.raft.Replica;

@@ -18,7 +18,8 @@ import org.reachline.testing.MemoryNetwork;
 
 /** Holds the keeper to the steps that {@link RestartPermitModelTest} shows to be needed. */
 class PermitKeeperTest {
-    private static final Group MEMBERS = new Group(Stream.of("a", "b", "c", "v", "w").map(MemoryNetwork::peer).toList());
+    private static final Group MEMBERS = new Group(
+            Stream.of("a", "b", "c", "v", "w").map(MemoryNetwork::peer).toList());
 
     @Test
     void aPermitIsGrantedAndEndedInTwoWritesEach() {

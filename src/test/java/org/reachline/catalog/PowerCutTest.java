@@ -1,10 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.testing.MemoryNetwork;
-import org.reachline.platform.transport.Peer;
-import org.reachline.catalog.protocol.GroupId;
-import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -19,7 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.MemoryNetwork;
 
 /** All machines restart, and the member e stays away. The worker w is the witness. */
 class PowerCutTest {
@@ -164,15 +165,20 @@ class PowerCutTest {
             failsWith = "the leads of the named members")
     void theNamedMembersStartWithoutBothAppointedOnes(StdErr log) throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
             group.start(List.of("v", "w"));
             group.healFromNowOn();
             group.awaitMembers("a", "b", "c", "v", "w");
-            group.awaitPermit();
+            Group grown = group.awaitPermit().members();
+            awaitTrue(() -> group.names.stream()
+                    .allMatch(name -> group.standing(name)
+                            .filter(node -> node.hasStored(grown))
+                            .isPresent()));
             cutPower(group);
 
             group.start(group.names);
 
-            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("No answer from: [v, w]"));
+            awaitTrue(() -> !group.leads().isEmpty() || log.capturedString().contains("No answer from"));
             assertThat(group.leads()).as("the leads of the named members").isNotEmpty();
         }
     }

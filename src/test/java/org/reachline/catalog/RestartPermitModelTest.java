@@ -173,7 +173,8 @@ class RestartPermitModelTest {
                 boolean isRead = member != absent && !(flaw == Flaw.AN_EMPTY_DISK_COUNTS && member == members - 1);
                 best = isRead && Log.ORDER.compare(found.get(member), best) > 0 ? found.get(member) : best;
             }
-            boolean goesAhead = flaw == Flaw.NO_GRANT_IS_NEEDED ? best.permit != Permit.ABSENT : best.permit == Permit.GRANTED;
+            boolean goesAhead =
+                    flaw == Flaw.NO_GRANT_IS_NEEDED ? best.permit != Permit.ABSENT : best.permit == Permit.GRANTED;
             int heard = switch (flaw) {
                 case WITNESSES_ARE_NOT_HEARD -> 0;
                 case ONE_WITNESS_IS_ENOUGH -> 1;

@@ -1,9 +1,9 @@
 package org.reachline.cluster.jobs;
 
-import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.model.task.JudgingRules;
 
 /**
  * How and when a job ended. The result lies beside it, so that a list of jobs need not read it.

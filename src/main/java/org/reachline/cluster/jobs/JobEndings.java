@@ -10,11 +10,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.model.task.JudgingRules;
 
 /** Writes, reads and deletes how jobs have ended. One thread uses it. */
 public final class JobEndings {

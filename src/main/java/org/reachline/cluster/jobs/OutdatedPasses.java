@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Undecided;
@@ -21,6 +20,7 @@ import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.model.Location;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.platform.store.Cbor;
 
 /**

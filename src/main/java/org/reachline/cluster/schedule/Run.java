@@ -225,7 +225,9 @@ final class Run {
 
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
     List<WorkerHost> allowedAmong(List<WorkerHost> offered, Fleet fleet, long nowMillis) {
-        List<WorkerHost> usable = needsMembers ? offered : suspicion.wasTriedInVain() ? fleet.openToTrial(offered) : fleet.openToAll(offered);
+        List<WorkerHost> usable = needsMembers
+                ? offered
+                : suspicion.wasTriedInVain() ? fleet.openToTrial(offered) : fleet.openToAll(offered);
         return fleet.heapTrials.openTo(
                 task.waiters,
                 attempt == null

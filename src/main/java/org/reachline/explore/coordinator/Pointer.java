@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.platform.store.Cbor;
 import org.reachline.model.task.JudgingRules;
+import org.reachline.platform.store.Cbor;
 
 /**
  * An entry of the checkpoint log: where a manifest is.

@@ -15,12 +15,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.check.Findings;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReleasedFiles;
 

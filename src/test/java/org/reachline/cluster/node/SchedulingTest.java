@@ -325,7 +325,8 @@ class SchedulingTest {
             List<SimulatedAttempt> turns = attemptsAt(cluster, task);
             assertThat(turns).hasSizeBetween(1, 2);
             assertThat(turns.getLast().resumedStates)
-                    .isEqualTo(turns.size() == 1 ? 0 : turns.getFirst().progress().states());
+                    .isEqualTo(
+                            turns.size() == 1 ? 0 : turns.getFirst().progress().states());
         }
     }
 

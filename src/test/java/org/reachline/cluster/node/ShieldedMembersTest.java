@@ -1,6 +1,5 @@
 package org.reachline.cluster.node;
 
-import org.reachline.testing.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** From eight nodes on, a job that crashes every node that it gets leaves the catalog its majority. */
 class ShieldedMembersTest {
@@ -29,13 +29,16 @@ class ShieldedMembersTest {
     @ParameterizedTest
     @CsvSource({"8, 1, true", "8, 1, false", "8, 40, true", "8, 40, false", "20, 40, false"})
     void aJobThatBreaksAllItsNodesDownTakesAtMostOneMemberAtATime(int nodes, int tasks, boolean restarted) {
-        assertThat(mostMembersDown(nodes, tasks, SimulatedNode::breakDown, restarted)).isLessThan(2);
+        assertThat(mostMembersDown(nodes, tasks, SimulatedNode::breakDown, restarted))
+                .isLessThan(2);
     }
 
     @Test
     @KnownIssue(because = "it looks like crashes, which must hold up no job", failsWith = "members lost")
     void aJobThatKillsAllItsNodesTakesAtMostOneMemberThoughNobodyRestartsThem() {
-        assertThat(mostMembersDown(8, 1, SimulatedNode::kill, false)).as("members lost").isLessThan(2);
+        assertThat(mostMembersDown(8, 1, SimulatedNode::kill, false))
+                .as("members lost")
+                .isLessThan(2);
     }
 
     @Test
@@ -83,13 +86,21 @@ class ShieldedMembersTest {
                     busySeconds.remove(node);
                 }
             }
-            most = Math.max(most, cluster.members.stream().filter(member -> !cluster.node(member).life().alive()).count());
+            most = Math.max(
+                    most,
+                    cluster.members.stream()
+                            .filter(member -> !cluster.node(member).life().alive())
+                            .count());
         }
         return most;
     }
 
     private static List<SimulatedNode> groupsWith(Simulation cluster, SimulatedNode node) {
-        return groups(cluster).filter(group -> group.contains(node)).flatMap(List::stream).distinct().toList();
+        return groups(cluster)
+                .filter(group -> group.contains(node))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
     }
 
     private static List<SimulatedNode> busyNodes(Simulation cluster) {
@@ -106,6 +117,8 @@ class ShieldedMembersTest {
     }
 
     private static List<SimulatedTask> tasks(int count) {
-        return IntStream.range(0, count).mapToObj(id -> SimulatedTask.of(id, 1e9)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(id -> SimulatedTask.of(id, 1e9))
+                .toList();
     }
 }

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
-import org.reachline.model.task.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
@@ -36,6 +35,7 @@ import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.protocol.SourcePart;
 import org.reachline.model.language.Sources;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 

@@ -1,12 +1,12 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.model.task.JudgingRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
+import org.reachline.model.task.JudgingRules;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 

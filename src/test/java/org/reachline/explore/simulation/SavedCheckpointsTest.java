@@ -2,6 +2,7 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,6 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.testing.Models;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /**
  * Resumes checkpoints that an earlier build wrote in the present format, one for each way to hold states.

@@ -28,6 +28,8 @@ The try that tells bad nodes from a bad job uses the same member for all tasks, 
 Of 32 simulated cases, 17 had lost the majority. None did with five minutes, and with the shield kept after any crash of the stand-in. But `OrdinaryFaultsTest` then failed: a job whose nodes are all killed by chance, a member too, must go on.
 No leader can tell that from a job that kills its nodes without a sign. So such a job still takes the majority after two minutes, if nobody restarts any node.
 
+On eight real processes, every busy node was killed for 100 s, and none restarted. That took the five others and, after 38 s, one member. The catalog went on.
+
 The cost: if all workers crash at once for another reason, the members take over late. Workers that get `TERM` cause no wait. A new leader does not know of the earlier crashes.
 
 ## What the idle members cost

@@ -15,6 +15,9 @@ import org.reachline.platform.transport.Peer;
 
 /** The leader's end of one worker's session. It speaks by the way that it last heard the worker. One thread uses it. */
 final class WorkerSession {
+    /** A machine may fail while its process stands still, so its port is asked again after this time. */
+    private static final long PROBE_MILLIS = 2_000;
+
     private final Peer peer;
     private final Channel<LeaderOrder> channel;
     private Sender sender;
@@ -23,8 +26,13 @@ final class WorkerSession {
     /** The memory that the work on its node held when it last spoke. */
     long heldBytes;
 
-    /** Whether its port is open, as asked once in its present silence. */
-    private Optional<CompletableFuture<Boolean>> listening = Optional.empty();
+    /** The last question in its present silence whether its port is open, and when that was asked. */
+    private Optional<CompletableFuture<Boolean>> probe = Optional.empty();
+
+    private long probedMillis;
+
+    /** The last answer in that silence. */
+    private boolean listening;
 
     /** The pace that the worker was last told, and so expects. */
     private Heartbeats told = Heartbeats.BRISK;
@@ -55,8 +63,14 @@ final class WorkerSession {
 
     /** Tells whether a silent worker's process is known to be there still. The first call begins to find out. */
     boolean standsStill(ClusterEnvironment environment) {
-        listening = listening.or(() -> Optional.of(environment.isListening(peer)));
-        return listening.orElseThrow().getNow(false);
+        long nowMillis = environment.nowMillis();
+        if (probe.isEmpty()
+                || (listening && probe.orElseThrow().isDone() && nowMillis - probedMillis >= PROBE_MILLIS)) {
+            probe = Optional.of(environment.isListening(peer));
+            probedMillis = nowMillis;
+        }
+        listening = probe.orElseThrow().getNow(listening);
+        return listening;
     }
 
     /** Tells whether the link that the worker last spoke on is closed. */
@@ -71,7 +85,8 @@ final class WorkerSession {
     /** Takes a frame, and returns the reports that are new. */
     List<Report> receive(SessionFrame<Report> frame, long nowMillis) {
         heardMillis = nowMillis;
-        listening = Optional.empty();
+        probe = Optional.empty();
+        listening = false;
         return channel.receive(frame, nowMillis);
     }
 

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -482,6 +483,31 @@ class SchedulingTest {
         assertThat(resumed.spec.members()).hasSize(7);
         assertThat(resumed.spec.afterFailure()).isTrue();
         assertThat(earlier).isGreaterThan(100_000_000).isLessThan(resumed.resumedStates);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aMemberWithManyStatesIsAwaitedOnlyWhileItsMachineAnswers(boolean pausedFirst, boolean cutOff) {
+        Simulation cluster = Simulation.settled(8);
+        SimulatedNode member = cluster.nodes.getLast();
+        cluster.submit("ann", spread(8), tasks(0, 1, 1e9));
+        cluster.time.pass(10_000);
+        member.furtherUsedBytes = 2L << 30;
+        cluster.time.pass(5_000);
+        if (pausedFirst) {
+            member.pause(HOUR_MILLIS);
+            cluster.time.pass(10_000);
+        }
+        assertThat(cluster.attempts).hasSize(1);
+
+        if (cutOff) {
+            cluster.cuts.add(new Simulation.Link(member, cluster.node(cluster.catalog.leader())));
+        } else {
+            member.crash();
+        }
+        cluster.time.pass(3_300);
+
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(7);
     }
 
     @Test

@@ -117,7 +117,7 @@ final class SimulatedEngine implements Engine {
 
     @Override
     public long usedMemoryBytes() {
-        return life.usedBytes();
+        return life.usedBytes() + life.node().furtherUsedBytes;
     }
 
     @Override

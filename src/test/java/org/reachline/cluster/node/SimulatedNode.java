@@ -31,6 +31,10 @@ final class SimulatedNode {
 
     boolean diskFull;
     long extraMemoryBytes;
+
+    /** What it tells the leader that it holds, beyond the states of its attempts. */
+    long furtherUsedBytes;
+
     boolean diskHangs;
     boolean heapFull;
     long freeDiskBytes = Long.MAX_VALUE;

@@ -350,7 +350,7 @@ final class ClockSetShards implements MemoryShards {
         collectIfOver(inRounds ? GARBAGE_TO_GO_ALONE : 1);
     }
 
-    private void collectIfOver(double garbage) {
+    void collectIfOver(double garbage) {
         graph.sets().collectIfOver(garbage, store.size(), roots);
     }
 

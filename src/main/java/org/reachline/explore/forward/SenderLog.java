@@ -22,7 +22,7 @@ final class SenderLog {
     /** The last checkpoint may not be committed yet. */
     private static final int PERIODS = 2;
 
-    /** It takes at most one part in so many of the memory that is still free. */
+    /** The logs on a node together take at most one part in so many of the memory that is still free. */
     private static final int ROOM_PER_BYTE = 8;
 
     /** About what a batch takes on the heap besides its content. */
@@ -84,7 +84,7 @@ final class SenderLog {
         if (repairing) {
             return;
         }
-        while (!periods.isEmpty() && heldBytes + bytesOf(batch) > memory.roomBytes() / ROOM_PER_BYTE) {
+        while (!periods.isEmpty() && heldBytes + bytesOf(batch) > memory.shareOfRoomBytes() / ROOM_PER_BYTE) {
             keepLatest(periods.size() - 1);
         }
         if (!periods.isEmpty()) {

@@ -44,6 +44,8 @@ final class SetRepair {
     }
 
     void refire(int checkpointsBack) {
+        // What led from an earlier checkpoint to the shards that it has just loaded was sent by another owner.
+        router.log.keepLatest(checkpointsBack);
         Optional<Deque<byte[]>> logged = router.log.since(checkpointsBack, lost);
         unreplayed = logged.orElseGet(ArrayDeque::new);
         refiring = lost.isEmpty() || logged.isPresent()

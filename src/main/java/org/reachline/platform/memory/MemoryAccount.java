@@ -56,6 +56,11 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.surelyGrantedBytes() - pool.usedBytes();
     }
 
+    /** Returns its family's part of that room, if each user of the pool gets a part in proportion to what it holds. */
+    public long shareOfRoomBytes() {
+        return (long) (roomBytes() * Math.min(1, (familyBytes() + 1.0) / (pool.usedBytes() + 1.0)));
+    }
+
     /** Returns the pool's limit. */
     public long limitBytes() {
         return pool.limitBytes();

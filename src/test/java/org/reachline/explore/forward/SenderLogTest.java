@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -52,6 +53,30 @@ class SenderLogTest {
     }
 
     @Test
+    void itDoesNotVouchForACheckpointAfterWhichAMoveGaveItShards() {
+        log.noteCheckpoint();
+        log.assign(EVEN, false, true);
+        log.noteCheckpoint();
+
+        assertThat(log.since(1, EVEN.shardsOf(1))).isPresent();
+        assertThat(log.since(2, EVEN.shardsOf(1))).isEmpty();
+    }
+
+    @Test
+    void itKnowsABatchByTheShardsThatItsReceiverThenHad() {
+        byte[][] batches = {{1}, {2}};
+        short[] shifted = EVEN.owners().clone();
+        EVEN.shardsOf(2).stream().forEach(shard -> shifted[shard] = 1);
+        log.assign(EVEN, false, true);
+        log.noteCheckpoint();
+        log.add(1, batches[0]);
+        log.assign(new ShardMap(new byte[0], shifted), false, false);
+        log.add(1, batches[1]);
+
+        assertThat(log.since(1, EVEN.shardsOf(2)).orElseThrow()).containsExactly(batches[1]);
+    }
+
+    @Test
     void itForgetsTheOldestPeriodFirstWhenMemoryGetsShort() {
         log.assign(EVEN, false, true);
         for (int period = 0; period < 2; period++) {
@@ -64,6 +89,25 @@ class SenderLogTest {
         log.add(1, new byte[80_000]);
         assertThat(log.since(1, EVEN.shardsOf(1))).isEmpty();
         assertThat(pool.usedBytes()).isZero();
+    }
+
+    @Test
+    void theLogsOfAllOwnersOnANodeTogetherLeaveMostOfItsFreeMemory() {
+        List<SenderLog> logs = new ArrayList<>();
+        for (int owner = 0; owner < 32; owner++) {
+            MemoryAccount tables = new MemoryAccount(pool);
+            tables.take(1 << 14);
+            logs.add(new SenderLog(tables));
+            logs.getLast().noteCheckpoint();
+        }
+        long tableBytes = pool.usedBytes();
+        long mostBytes = 0;
+        for (int batch = 0; batch < 1_000; batch++) {
+            logs.forEach(one -> one.add(0, new byte[100]));
+            mostBytes = Math.max(mostBytes, pool.usedBytes() - tableBytes);
+        }
+
+        assertThat(mostBytes).isBetween(tableBytes / 16, tableBytes / 8);
     }
 
     static LongStream seeds() {
@@ -146,26 +190,41 @@ class SenderLogTest {
         void loseOne() {
             int victim = random.nextInt(OWNERS);
             BitSet lost = map().shardsOf(victim);
-            List<byte[]> files = checkpoints.get(random.nextInt(Math.min(2, checkpoints.size())));
-            checkpoints.clear();
-            checkpoints.add(files);
+            checkpoints
+                    .subList(0, random.nextInt(Math.min(2, checkpoints.size())))
+                    .clear();
+            List<byte[]> files = checkpoints.getFirst();
             owners.set(victim, newOwner()).close();
             noted.get(victim).clear();
             if (random.nextBoolean()) {
                 groupsOf(victim).forEach(group -> give(group, random.nextInt(OWNERS)));
             }
+            Shards newcomer = owners.get(victim);
+            renumber();
             assign();
             IntStream.range(0, OWNERS).forEach(owner -> repair(owner).beginRepair(lost));
             files.forEach(file -> repair(random.nextInt(OWNERS)).restoreLost(file));
             deliver();
-            note(victim, files);
+            note(owners.indexOf(newcomer), files);
             for (int owner = 0; owner < OWNERS; owner++) {
-                repair(owner).refire(1 + noted.get(owner).indexOf(files));
+                int index = noted.get(owner).indexOf(files);
+                repair(owner).refire(index < 0 ? ShardRepair.NO_CHECKPOINT : index + 1);
             }
             while (!owners.stream().filter(Shards::settle).toList().isEmpty()) {
+                // The rest of a log refers to sets that a collection must keep.
+                ((ClockSetShards) owners.get(random.nextInt(OWNERS))).collectIfOver(Double.NEGATIVE_INFINITY);
                 deliver();
             }
             deliver();
+        }
+
+        /** Each owner takes the index by which another's logged batches name their sender. */
+        private void renumber() {
+            Collections.rotate(owners, 1);
+            Collections.rotate(noted, 1);
+            for (int shard = 0; shard < deal.length; shard++) {
+                deal[shard] = (short) ((deal[shard] + 1) % OWNERS);
+            }
         }
 
         private void note(int owner, List<byte[]> files) {

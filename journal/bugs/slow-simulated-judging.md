@@ -38,3 +38,6 @@ These were measured with the first two rules in the count too. That changed ever
 
 **Later:** The repair of searches changed the messages, and so what seed 100148 draws. Its last group became two owners on one node, for three on two nodes, and took 89 minutes. With fixed groups of two and of three nodes,
 release 0.6.0 takes 44 and 39 minutes and the new code 43 and 40, so nothing had become slower. That seed now runs without faults on those two groups, and must end within 48 minutes. Without the third rule it takes 49 on two nodes, and fails.
+
+With its faults, the seed later ended in time again, and lost its mark as a known issue. A model then found out why: its last group is now two nodes, which take 43 minutes. One node takes 67, so the cost of a small group remains.
+That fixed group is now the known issue. The simulation replays exactly, so a busy machine changes neither test. A change of the messages may change the first.

@@ -389,6 +389,7 @@ class RepairTest {
     @ParameterizedTest
     @EnumSource
     void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
+        int resumed = 0;
         for (long seed : LongStream.concat(
                         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 2), LongStream.of(7001, 7003))
                 .toArray()) {
@@ -401,11 +402,14 @@ class RepairTest {
                 anOwnerStays = search.world.coverage.ownersIn(1).stream().anyMatch(search.group::contains);
                 search.goOn();
             }
+            boolean keptTables = search.finish();
+            resumed += keptTables ? 1 : 0;
             // Packed states are loaded all together, and the checkpoint has more of them.
-            assertThat(search.finish() || kind.isPacked() || search.attempts == 1 || !anOwnerStays)
+            assertThat(keptTables || kind.isPacked() || search.attempts == 1 || !anOwnerStays)
                     .as("seed %d", seed)
                     .isTrue();
         }
+        assertThat(resumed).isGreaterThanOrEqualTo(kind.isPacked() ? 0 : SEEDS / 4);
     }
 
     /** With even seeds there is no checkpoint, so that only the tables can save it any work. */

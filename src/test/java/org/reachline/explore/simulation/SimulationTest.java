@@ -16,11 +16,13 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.Exploration;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -376,6 +378,23 @@ class SimulationTest {
         assertThat(Duration.ofNanos(world.timeline.nowNanos())).isLessThan(Duration.ofMinutes(48));
         assertThat(world.limits.creditBytes()).isEqualTo(8);
         assertThat(world.coverage.reached).contains(Coverage.Feature.JUDGED_ON_SEVERAL_DISKS);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "judging on disk takes much longer on the small group that faults may leave",
+            failsWith = "[the answer within the hour]")
+    void judgingOnOneDiskEndsWithinTheHourOnLittleCredit() {
+        Task task = withClaims(4 * 100_148);
+        SearchSimulation world = new SearchSimulation(100_148, task, bytesPerState(task, 7), 3, true, true);
+        world.lastResort = true;
+        world.checkpointMillis = 200;
+
+        Exploration search = world.startCalmly(world.peers.subList(0, 1), List.of());
+        world.timeline.runUntil(search.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(search.outcome()).as("the answer within the hour").isDone();
+        world.awaitRightOutcome(search);
     }
 
     @Test

@@ -103,6 +103,7 @@ A complete count is trusted as it is. So a release that changes what a level's v
 
 - A search on disk, and one that was loaded from a kept graph. So does one that judges properties after a search of words, or with a team of threads.
 - An untimed search whose checkpoint has more states than its survivors. Its log cannot be loaded by shard.
+- By the same rule, any search whose checkpoint has more states than its survivors, and another shard function.
 
 ## Smaller mends
 
@@ -130,7 +131,7 @@ So the path is run as often as was asked. But **the move was not as strict,** si
 With zones, the loop of 3.24e10 states takes 13 s on six nodes, and meets no fault. So all figures from here on force `--method diagrams` for it, and add two giants on zones as long searches of the kind that real plants have.
 
 A profile of six nodes under faults had 4,220 samples in expanding, 1,860 in writing checkpoints, 670 in refiring, and 60 in loading. I had expected the load to lead. But refiring computes the images of *whole* visited sets, and took up to 13 s of one repair.
-All mail of a search of 70 s was only 225 MB. So each owner of sets now keeps what it has sent since its last two checkpoints (`SenderLog`), in at most an eighth of its free memory.
+All mail of a search of 70 s was only 225 MB. So each owner of sets now keeps what it has sent since its last two checkpoints (`SenderLog`), and all logs of a node take at most an eighth of its free memory.
 In a repair it reads its own batches for the lost shards, and routes them under the new map. That needs no new message, and each owner decides alone whether its log will do.
 
 It is sound where an owner has itself expanded all that it has gained since the checkpoint, and has given no shard away. Each successor is then in the log or in its own tables.
@@ -164,7 +165,45 @@ The caches of diagram operations are sized by the operations before. After small
 They now grow when they are overrun. In one calm local run of each, young nodes peaked at 1,820 MB before and 1,230 MB after, and passed 500 MB nine times before and twice after. Growth then began sooner still, and none of seven runs on machines ran out.
 
 **Judging** frees the tables, but keeps every marking with its set. After a fault an owner puts those back, and the search is repaired as if it had just been counted. The property at hand still starts again.
-A group on disk does not do this, and goes back to its checkpoint. The slow seed of `journal/bugs/slow-simulated-judging.md` now ends in time, but only since other messages make it draw other faults, or judging asks less. Which was not found out.
+A group on disk does not do this, and goes back to its checkpoint. The slow seed of `journal/bugs/slow-simulated-judging.md` now ends in time, but only since its faults leave it two nodes.
+
+## A second reading of the log
+
+A model that had not written the log or `turnForward` read both, and found no way to a wrong answer. The log of an owner may stand in for refiring from a checkpoint K if
+**each successor of a state that the owner has visited, and that K does not have as visited, is in the log or in the owner's own shards.**
+
+| Case | Why that holds, or the log is not used |
+|---|---|
+| The log was cut for memory | It drops whole periods, the oldest first, and logs nothing more until the next checkpoint if that was the last. An owner with too few periods refires. |
+| The owner gave shards away, or the shard function changed | Successors that it kept for itself have left. The log ends. |
+| A move gave it shards | Another owner has sent their successors. The log ends at the next map or checkpoint, and one of those comes before any use. |
+| It took no part in a move | Each stream has the shards that its receiver then had, and is routed again under the new map. |
+| A repair gave it shards | They came from K, so it has itself expanded all that is newer. The log then no longer vouches for anything before K. |
+| A second loss in mid-repair | An owner drops what it had gained, which ends its log. The others have expanded and logged nothing since. |
+| Batches were lost or doubled | A batch is logged when it is written, whatever becomes of it. Adding a set twice changes nothing. |
+| A checkpoint was noted but not committed | Periods are counted by the checkpoints that the owner has noted, and K is looked up among those. One that is not there means refiring everything. |
+| A checkpoint before a move (`Match`) | Nothing is expanded between the two, so each owner's new shards hold just what K does. An owner that has not heard the order falls under the rows above. |
+| A paused node returns | Its tables are of an older start, and are dismissed with their log. |
+| A turn to words, zones or disk | That is a new start with new tables. Words and searches on disk have no log. |
+| A rolling upgrade | Logs and tables live in one process, and a group has one build. The checkpoint's format has not changed. |
+
+**Judging** changes no visited set, and each collection keeps them all. `turnForward` puts exactly those back, and the links and sightings are still those of the count, at whose cut nothing was in flight.
+If it runs out of memory, the owner counts as lost.
+
+| What was wrong | How it showed | Mend |
+|---|---|---|
+| Each owner took an eighth of the *node's* free memory. The log is accounted, but nothing else can reclaim it, not even judging. | 32 owners took 79% of it. | Each gets a part of that eighth, by what it holds. |
+| After a repair from K, the log still vouched for the checkpoint before K. | Wrong counts on 4 of 16 seeds, where a test drives the owners. The coordinator never asks for that, since it forgets the earlier checkpoints, but no test said so. | A repair cuts the log at K. |
+| A silent node's port was asked once. | A machine that died or was cut off while its process stood still was awaited for up to 20 s. | It is asked every 2 s. |
+
+It then broke 16 lines on purpose, one at a time. The tests noticed ten. Four more are noticed now: a gain by a move before a checkpoint, streams that outlast a map, one reader for the log and the mail, and a collection in mid-replay.
+Ending the log at a change of the shard function is redundant, since that counts as a gain. **No test notices** if an owner keeps its links' sets when it turns backward.
+
+Five local nodes then counted 1.1e7 states and judged seven properties, on diagrams and on zones, with two kills and a pause of 10 s while judging. In both, each of the three faults was repaired from the survivors' tables.
+Counts, verdicts and values were those of the calm runs. Traces may take independent steps in another order, and those that were compared replay. The simulation gave no wrong answer on 500 further seeds, nor `RepairTest` on 16.
+On those seeds two floors on coverage were missed: moves in rounds came in 4% of the runs for 5%, and 6 of 16 packed searches with lost batches were repaired, for 8.
+
+**Is the longer wait ever worse?** Yes, for a process that does not wake in time: it costs up to 12 s more, to every job on that node, and the repair still follows. A dead or cut-off machine answers no probe, and is given up after 3.3 s whatever it holds.
 
 ## On separate machines
 

@@ -196,10 +196,11 @@ If it runs out of memory, the owner counts as lost.
 | After a repair from K, the log still vouched for the checkpoint before K. | Wrong counts on 4 of 16 seeds, where a test drives the owners. The coordinator never asks for that, since it forgets the earlier checkpoints, but no test said so. | A repair cuts the log at K. |
 | A silent node's port was asked once. | A machine that died or was cut off while its process stood still was awaited for up to 20 s. | It is asked every 2 s. |
 
-It then broke 16 lines on purpose, one at a time. The tests noticed ten. Four more are noticed now: a gain by a move before a checkpoint, streams that outlast a map, one reader for the log and the mail, and a collection in mid-replay.
+It then broke 17 lines on purpose, one at a time, and ran the tests that are meant for each. They noticed 11. Four more are noticed now: a gain by a move before a checkpoint, streams that outlast a map, one reader for the log and the mail, and a collection in mid-replay.
 Ending the log at a change of the shard function is redundant, since that counts as a gain. **No test notices** if an owner keeps its links' sets when it turns backward.
 
-Five local nodes then counted 1.1e7 states and judged seven properties, on diagrams and on zones, with two kills and a pause of 10 s while judging. In both, each of the three faults was repaired from the survivors' tables.
+Five local nodes then counted 1.1e7 states and judged seven properties, on diagrams and on zones, with two kills and a pause of 10 s while judging. In one run of each, all three were repaired from the survivors' tables.
+Another on zones had shrunk to one owner and lost that. It went back to its checkpoint at each later fault too, probably since that had another shard function.
 Counts, verdicts and values were those of the calm runs. Traces may take independent steps in another order, and those that were compared replay. The simulation gave no wrong answer on 500 further seeds, nor `RepairTest` on 16.
 On those seeds two floors on coverage were missed: moves in rounds came in 4% of the runs for 5%, and 6 of 16 packed searches with lost batches were repaired, for 8.
 

@@ -22,6 +22,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [The cost of the proofs](the-cost-of-the-proofs.md)
 - [A second reading of the proofs](second-reading-of-the-proofs.md)
 - [A third reading of the proofs](third-reading-of-the-proofs.md)
+- [Reading the lemmas on progress](reading-the-lemmas-on-progress.md)
 - [Kept graphs, and stages of a keep group](kept-graphs.md)
 - [Lemmas for clusters of modes](lemmas-for-clusters-of-modes.md)
 - [Finding a line's history](a-lines-history.md)

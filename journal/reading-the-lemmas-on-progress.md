@@ -41,7 +41,18 @@ The new random lines then met it in 2 of their first 36. On a small model the wa
 
 `LemmaComparison` takes each lemma, and checks it in each reachable state of its region, by a search of the interpreter's graph that shares nothing with the covers.
 
-@TABLE
+All of these ran with the false pass mended.
+
+| Models | Compared | Differences |
+|---|---|---|
+| 1,060 of `RandomBufferedLines`, of which 302 were drawn with equal machines side by side | 32,500 lemmas, and 254 switches that wait for several stations | 0 |
+| 869 of those lines, 300 of them further ones | 6,979 false claims, each on every rung | No pass |
+| 3,347 of the four earlier kinds of random lines | 19,900 lemmas and 139 such switches | 0 |
+| 19 mutants of the smallest packaging and batch plants, with shrunken times | 827 lemmas and 80 such switches | 0 |
+| 379 such mutants, 288 of them faulty, against the exact search | 37,085 passes and 2,288 longest times | 0 |
+| 3 mutants of the small batch plant | 428 passes | 0 |
+
+The mutants say little of the lemmas: the ladder was cut short after 5 s on 172 of the 379, and after 8 s on the small ones. Most have too many states to list.
 
 ## Side conditions broken on purpose
 
@@ -55,6 +66,17 @@ Four go unnoticed, and by reading none of them can give a false pass:
 
 **Wrong guesses.** Three of the hand-made flaws were at first no flaws, since a buffer never filled or `fair` ruled the loop out. So each test first asserts that its claim is false.
 Another hid its side condition, because the claim was also false in a way that the slice could see.
+
+## The plant that nobody tunes on
+
+With `--verdicts-only`, three threads and 120 s, on a busy machine, the junction is now decided at each size. Each is one run.
+
+| | Smallest | Small | Medium | Full |
+|---|---|---|---|---|
+| Seconds | 7 | 17 | 43 | 105 |
+| Seconds of processor time | 25 | 67 | 129 | 328 |
+
+The ladder does not do that alone. From the small size on, a count decides the `AG EF`, and at the two larger sizes some of the `leads to` with both `after` and `within`.
 
 ## What stays open
 

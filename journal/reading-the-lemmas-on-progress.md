@@ -67,6 +67,8 @@ Four go unnoticed, and by reading none of them can give a false pass:
 **Wrong guesses.** Three of the hand-made flaws were at first no flaws, since a buffer never filled or `fair` ruled the loop out. So each test first asserts that its claim is false.
 Another hid its side condition, because the claim was also false in a way that the slice could see.
 
+The long line of that test at first left `no_standstill` open, since single stations cannot use a lemma on a buffer. It is now also tried on each station with those that it reads.
+
 ## The plant that nobody tunes on
 
 With `--verdicts-only`, three threads and 120 s, on a busy machine, the junction is now decided at each size. Each is one run.
@@ -76,9 +78,8 @@ With `--verdicts-only`, three threads and 120 s, on a busy machine, the junction
 | Seconds | 7 | 17 | 43 | 105 |
 | Seconds of processor time | 25 | 67 | 129 | 328 |
 
-The ladder does not do that alone. From the small size on, a count decides the `AG EF`, and at the two larger sizes some of the `leads to` with both `after` and `within`.
+This was before the instances of a flat model were grouped into stations. The ladder did not do it alone. From the small size on, a count decided the `AG EF`, and at the two larger sizes some of the `leads to` with both `after` and `within`.
 
 ## What stays open
 
-- `no_standstill` is tried on single stations, which cannot use a lemma on a buffer. It stays open on a long line whose other claims are all proved.
-- An operator's step that needs time to pass where a feeder is due cannot repeat, but the search for endless paths keeps that loop. So "the feeder feeds" is no lemma beside such a stop button.
+An operator's step that needs time to pass where a feeder is due cannot repeat, but the search for endless paths keeps that loop. So "the feeder feeds" is no lemma beside such a stop button.

@@ -5,18 +5,20 @@ import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * The order of waiting tasks. An engineer waits for a whole job, so the job with the least work left to start goes first, with its longest
- * task first. A job counts as longer for each other that its owner runs or has ahead of it, and as shorter the longer it has waited. So owners take
- * turns, and no task waits for ever.
+ * The order of waiting tasks. An engineer waits for a whole job, so of each owner's jobs the one with the least work left to start goes first, with
+ * its longest task first. Between owners the shorter task goes first, where a task counts as longer for each that its owner runs or has ahead of it.
+ * All count as shorter the longer they have waited. So owners take turns, and no task waits for ever.
  *
  * <p>Jobs that share a task share its work, and it has the place of the shortest of them.
  */
 final class FairOrder {
-    /** After this wait a job counts as half as long. */
+    /** After this wait a task counts as half as long. */
     private static final double AGEING_MILLIS = 60_000;
 
     private static final Comparator<JobLoad> LIGHTEST_FIRST = Comparator.comparingDouble(job -> job.weight);
@@ -26,12 +28,11 @@ final class FairOrder {
         /** The waiting tasks that have its place. */
         final List<Grant> tasks = new ArrayList<>(1);
 
-        /** At first its part of the work of its waiting tasks. */
+        /** Its part of the work of its waiting tasks. */
         double weight;
-
-        /** Whether a task that is charged to it has cores. */
-        boolean running;
     }
+
+    private record Ranked(Grant grant, double weight) {}
 
     private final IdentityHashMap<Object, JobLoad> loads = new IdentityHashMap<>();
 
@@ -39,22 +40,31 @@ final class FairOrder {
 
     /** Returns those of the grants that have no cores, the first in turn first. */
     static List<Grant> ofWaiting(List<Grant> grants) {
-        return new FairOrder().order(grants);
-    }
-
-    private List<Grant> order(List<Grant> grants) {
         Multiset<String> ahead = HashMultiset.create();
         List<Grant> waiting = new ArrayList<>();
         for (Grant grant : grants) {
-            Collection<?> jobs = jobsOf(grant);
-            if (grant.cores == 0) {
-                waiting.add(grant);
-                jobs.forEach(job -> loadOf(job).weight += agedMillis(grant) / jobs.size());
+            if (grant.cores > 0) {
+                ahead.add(grant.demand.owner());
             } else {
-                JobLoad payer = loadOf(jobs.iterator().next());
-                ahead.add(grant.demand.owner(), payer.running ? 0 : 1);
-                payer.running = true;
+                waiting.add(grant);
             }
+        }
+        // An owner's weights never fall, so that its tasks keep their order.
+        Map<String, Double> heaviest = new HashMap<>();
+        List<Ranked> ranked = new ArrayList<>(waiting.size());
+        for (Grant grant : new FairOrder().shortestJobFirst(waiting)) {
+            String owner = grant.demand.owner();
+            double weight = agedMillis(grant) * (1 + ahead.add(owner, 1));
+            ranked.add(new Ranked(grant, heaviest.merge(owner, weight, Math::max)));
+        }
+        ranked.sort(Comparator.comparingDouble(Ranked::weight));
+        return ranked.stream().map(Ranked::grant).toList();
+    }
+
+    private List<Grant> shortestJobFirst(List<Grant> waiting) {
+        for (Grant grant : waiting) {
+            Collection<?> jobs = jobsOf(grant);
+            jobs.forEach(job -> loadOf(job).weight += agedMillis(grant) / jobs.size());
         }
         List<JobLoad> queue = new ArrayList<>();
         for (Grant grant : waiting) {
@@ -65,14 +75,11 @@ final class FairOrder {
             job.tasks.add(grant);
         }
         queue.sort(LIGHTEST_FIRST);
-        for (JobLoad job : queue) {
-            int others = ahead.add(job.tasks.getFirst().demand.owner(), job.running ? 0 : 1) - (job.running ? 1 : 0);
-            job.weight *= 1 + Math.max(0, others);
-            job.tasks.sort(Comparator.comparingDouble(grant -> -grant.remainingMillis));
-        }
-        queue.sort(LIGHTEST_FIRST);
         List<Grant> ordered = new ArrayList<>(waiting.size());
-        queue.forEach(job -> ordered.addAll(job.tasks));
+        for (JobLoad job : queue) {
+            job.tasks.sort(Comparator.comparingDouble(grant -> -grant.remainingMillis));
+            ordered.addAll(job.tasks);
+        }
         return ordered;
     }
 

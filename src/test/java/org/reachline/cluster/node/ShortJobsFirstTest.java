@@ -32,6 +32,26 @@ class ShortJobsFirstTest {
     }
 
     @Test
+    void aJobOfManyTasksGetsItsOwnersShareBesideAnothersBacklogOfShorterJobs() {
+        cluster.time.pass(3_000);
+        IntStream.range(0, 200)
+                .forEach(id -> cluster.submit(
+                        "ann",
+                        CheckOptions.DEFAULT,
+                        List.of(SimulatedTask.composition(id, 20).forecast(1))));
+        cluster.submit(
+                "bob",
+                CheckOptions.DEFAULT,
+                IntStream.range(200, 240)
+                        .mapToObj(id -> SimulatedTask.composition(id, 20).forecast(1))
+                        .toList());
+        cluster.finish(HOUR_MILLIS);
+
+        // On half of the cores it takes 200 s, and the night takes 600 s.
+        assertThat(cluster.clients.getLast().tookMillis()).isLessThan(300_000);
+    }
+
+    @Test
     void revisionsWithoutAForecastDoNotShareCoresOnceOneOfTheirLineHasProvedLong() {
         cluster.racing = true;
         cluster.line = new LineShape(7, 100, 1_000, 3);

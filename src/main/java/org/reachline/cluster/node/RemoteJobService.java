@@ -242,20 +242,21 @@ final class RemoteJobService implements JobService {
                     new UnavailableException("the catalog has no leader; a majority of its members must be up"));
         }
         CompletableFuture<T> reply = sendTo(to.get(), "the leader", request, wait, decoder);
-        failOnceReplaced(to.get(), reply);
-        return reply;
+        // A leader that stands still keeps its links open. Every request is safe to repeat, so its successor is asked.
+        CompletableFuture<Boolean> replaced = reply.handle((_, _) -> false);
+        noteReplacement(to.get(), replaced);
+        return replaced.thenCompose(again -> again ? send(request, wait, decoder) : reply);
     }
 
-    /** A leader that stands still keeps its links open, so its callers would wait seconds longer than the election takes. */
-    private void failOnceReplaced(Peer asked, CompletableFuture<?> reply) {
+    private void noteReplacement(Peer asked, CompletableFuture<Boolean> replaced) {
         ThreadPools.delaying(LOOK_AT_LEADER).execute(() -> {
-            if (reply.isDone()) {
+            if (replaced.isDone()) {
                 return;
             }
             if (leader.get().filter(now -> !now.name().equals(asked.name())).isPresent()) {
-                reply.completeExceptionally(new UnavailableException("the leader has changed"));
+                replaced.complete(true);
             } else {
-                failOnceReplaced(asked, reply);
+                noteReplacement(asked, replaced);
             }
         });
     }

@@ -1,9 +1,7 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,19 +51,21 @@ class RemoteJobServiceTest {
     }
 
     @Test
-    void aCallToALeaderThatStandsStillEndsOnceAnotherLeads() {
+    void aCallToALeaderThatStandsStillGoesToItsSuccessor() {
         AtomicReference<String> leader = new AtomicReference<>("paused");
         try (MemoryNetwork network = new MemoryNetwork()) {
             network.join("paused").serve(Topic.SCHEDULE, _ -> new CompletableFuture<>());
+            network.join("elected")
+                    .serve(Topic.SCHEDULE, _ -> CompletableFuture.completedFuture(Cbor.write(Response.of("served"))));
             JobService jobs = new RemoteJobService(
                     network.join("member"),
                     () -> Optional.of(MemoryNetwork.peer(leader.get())),
                     String::isEmpty,
                     List::of);
-            CompletableFuture<?> result = jobs.encodedResult("j", Duration.ofSeconds(4));
+            CompletableFuture<String> result = jobs.metrics();
             leader.set("elected");
 
-            assertThatThrownBy(result::join).hasRootCauseMessage("the leader has changed");
+            assertThat(result.join()).isEqualTo("served");
         }
     }
 }

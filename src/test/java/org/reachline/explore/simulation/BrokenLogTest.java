@@ -95,7 +95,7 @@ class BrokenLogTest {
     private static SearchSimulation slowed(SearchSimulation world) {
         Task untimed = world.space.task();
         PackedSpace slow = new PackedSpace(untimed, new PackedGraphs(untimed, Store.NONE), new WorkLimits(1, 1024));
-        world.space = new SmallSpace(slow, 1, 0, false, (_, _) -> Optional.empty(), Optional.empty());
+        world.space = new SmallSpace(slow, 1, 0, false, (_, _) -> Optional.empty());
         return world;
     }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.Division;
@@ -22,6 +23,7 @@ import org.reachline.explore.shard.Tuning;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.State;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
@@ -37,7 +39,8 @@ record SmallSpace(
         long bytesPerState,
         boolean inRounds,
         BiFunction<byte[], MemoryPool, Optional<Scout>> scouts,
-        Optional<byte[]> firstOfWords)
+        Optional<byte[]> firstOfWords,
+        Optional<Supplier<EncodingTrial>> zoneTrials)
         implements StateSpace {
     SmallSpace(
             StateSpace real,
@@ -45,7 +48,7 @@ record SmallSpace(
             long bytesPerState,
             boolean inRounds,
             BiFunction<byte[], MemoryPool, Optional<Scout>> scouts) {
-        this(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.empty());
+        this(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.empty(), Optional.empty());
     }
 
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
@@ -70,8 +73,7 @@ record SmallSpace(
                 // Smaller portions would make its walks too short to tell anything.
                 scouts && real instanceof ClockSetSpace
                         ? new ClockSetSpace(task, new WorkLimits(128, 128))::scout
-                        : (_, _) -> Optional.empty(),
-                Optional.empty());
+                        : (_, _) -> Optional.empty());
     }
 
     SmallSpace scoutingBy(Function<MemoryPool, Scout> scout) {
@@ -81,16 +83,21 @@ record SmallSpace(
                 bytesPerState,
                 inRounds,
                 (_, memory) -> Optional.of(scout.apply(memory)),
-                firstOfWords);
+                firstOfWords, zoneTrials);
     }
 
     /** Returns a space of clocks that begins with an encoding, and may turn between sets and words. */
     SmallSpace beginningWith(byte[] first) {
-        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.of(first));
+        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.of(first), zoneTrials);
+    }
+
+    /** Returns a space of clocks that has such a trial beside each search without zones. */
+    SmallSpace tryingZones(Supplier<EncodingTrial> trials) {
+        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, scouts, firstOfWords, Optional.of(trials));
     }
 
     SmallSpace demanding(long bytesForEachState) {
-        return new SmallSpace(real, markingsPerOwner, bytesForEachState, inRounds, scouts, firstOfWords);
+        return new SmallSpace(real, markingsPerOwner, bytesForEachState, inRounds, scouts, firstOfWords, zoneTrials);
     }
 
     SmallSpace around(StateSpace other) {
@@ -117,6 +124,16 @@ record SmallSpace(
     }
 
     @Override
+    public Optional<EncodingTrial> trialOfZones(byte[] encoding, CheckOptions options, MemoryPool memory) {
+        return zoneTrials.filter(_ -> !under(encoding).countsZones()).map(Supplier::get);
+    }
+
+    @Override
+    public boolean countsZones() {
+        return real.countsZones();
+    }
+
+    @Override
     public Optional<byte[]> leanerThan(byte[] encoding) {
         return real.leanerThan(encoding);
     }
@@ -132,7 +149,7 @@ record SmallSpace(
         // Words count about ten times as much pending work for a marking.
         return other.equals(real)
                 ? this
-                : new SmallSpace(other, 10 * markingsPerOwner, bytesPerState, false, scouts, firstOfWords);
+                : new SmallSpace(other, 10 * markingsPerOwner, bytesPerState, false, scouts, firstOfWords, zoneTrials);
     }
 
     @Override

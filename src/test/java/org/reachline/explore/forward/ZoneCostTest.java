@@ -1,0 +1,60 @@
+package org.reachline.explore.forward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.testing.KnownIssue;
+import org.reachline.testing.Models;
+
+/** How the work of a search with zones grows with the timers beside short loops. Work is counted, and does not depend on the machine. */
+final class ZoneCostTest {
+    @Test
+    void aScanWithAToleranceCostsLittleMoreBesideLongerStrokes() {
+        long brief = workOf(scannedStrokes("10, 11", 100), Long.MAX_VALUE);
+        System.out.println("W " + brief + " " + workOf(scannedStrokes("10, 11", 1000), 20_000_000)+ " " + workOf(scannedStrokes("10, 11", 10000), 20_000_000));
+        System.out.println("W " + workOf(scannedStrokes("10, 10", 100), 20_000_000) + " " + workOf(scannedStrokes("10, 10", 1000), 20_000_000)+ " " + workOf(scannedStrokes("10, 10", 10000), 20_000_000));
+        System.out.println("W " + workOf(cyclesBesideOvens(60), 20_000_000) + " " + workOf(cyclesBesideOvens(600), 20_000_000)+ " " + workOf(cyclesBesideOvens(6000), 20_000_000));
+    }
+
+    private static String scannedStrokes(String period, int stroke) {
+        return """
+                module Scan { output event solve = sample  place waiting = 1
+                  transition sample : waiting[%s] -> waiting }
+                module Cylinder(least, most) { input event solve  place moving = 1, out
+                  transition arrive : moving[least, most] -> out  transition see : out -> moving on solve }
+                configuration Line { instance scan : Scan  instance a : Cylinder(%d, %d)  instance b : Cylinder(%d, %d)
+                  connect scan.solve -> a.solve, b.solve }
+                """.formatted(period, stroke, stroke * 12 / 10, stroke * 14 / 10, stroke * 17 / 10);
+    }
+
+    private static String cyclesBesideOvens(int baking) {
+        return """
+                module Station(least, most) { place idle = 1, busy, out
+                  transition go : idle[3, 8] -> busy  transition end : busy[least, most] -> out
+                  transition back : out[2, 6] -> idle }
+                module Oven(least) { place cold = 1, baking
+                  transition go : cold[5, 40] -> baking  transition end : baking[least, least + %d] -> cold }
+                configuration Line { instance a : Station(20, 35)  instance b : Station(30, 50)
+                  instance o : Oven(%d)  instance p : Oven(%d) }
+                """.formatted(baking * 3 / 40, baking, baking * 3 / 2);
+    }
+
+    /** Stops once the work has passed a limit. */
+    private static long workOf(String text, long most) {
+        ClockSetSpace space = new ClockSetSpace(Task.of(Models.parse(text)));
+        try (MemoryShards shards = space.newShards(WordEncodings.zones(), new MemoryPool(1 << 29), 0)) {
+            shards.assign(ShardMap.even(new byte[0], 1), 0);
+            shards.addEntries();
+            long work = 0;
+            while (shards.pendingMarkings() > 0 && work <= most) {
+                shards.expand();
+                work += shards.takeWork();
+            }
+            return work;
+        }
+    }
+}

@@ -243,3 +243,25 @@ Smaller faults:
 
 Two lines in tenths had seemed slower than in 0.6.0. Run alternately, twice each, they took 12.4 and 12.4 s against 11.8 and 11.3 s, and 11.8 and 12.1 s against 10.9 and 12.0 s. Neither uses zones.
 The web page was read, but not tried in a browser.
+
+## A third look
+
+A further model tested the idle turns, the turn at run time and the shorter bisection. It found no wrong answer.
+
+| Compared | Result |
+|---|---|
+| 398 scanned presses with the oracle: watchdogs that a scan restarts, switches in the middle of a scan, `fair` and `rare` on it | All agree, with 3,576 longest and shortest times |
+| 120 of those with timers six times as long, against diagrams; 60 on three threads, and 40 spread over two nodes | All agree |
+| 157 of their traces | All replay |
+| 535 random models with timers up to 2^31, with the oracle | All agree |
+| 909 simulated searches that turn to zones under faults, 148 of them more than once, some on disk | All right. The simulation had never turned, and now does in `TurnToZonesTest`. |
+| The short audit on four nodes, with zones for each job that names no other method | No breach. One revision in 14 now asks for zones. The full audit was not run. |
+| Four conditions of the idle turns and of the bisection, broken on purpose | The tests catch each |
+
+**A kept graph had no turn.** A line of 1.2e11 states that took 14 s did not end in 60 s with `--keep-graph`, since a graph of zones was sought only where the nets speak for zones.
+It is now also sought where a search may have turned. An export of that line is refused with its size for the same reason.
+
+`ZoneCostTest` holds the two limits by counted work. With strokes of 100, 1,000 and 10,000, a scan of 10 to 11 takes 0.03, 0.27 and 2.5 million units, and an exact one 0.02, 2.2 and over 20.
+Two free cycles beside ovens of 60, 600 and 6,000 take 1.7, 13 and over 20.
+
+The watchdog of 2,000,000 units still costs more than in 0.6.0: 16.6, 19.1 and 20.5 s of processor time, against 14.4, 14.3 and 14.7 s, run alternately. Exploring and composing alone are each a fifth to a third slower, in single runs. The cause was not found.

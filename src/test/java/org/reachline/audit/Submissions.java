@@ -30,6 +30,7 @@ final class Submissions {
             case 6 -> Map.of("fail_fast", true);
             case 7 -> Map.of("method", "words");
             case 8 -> Map.of("keep_graph", true);
+            case 9 -> Map.of("method", "zones", "checkpoint_seconds", 1);
             default -> Map.of();
         };
         return of(model, options);

@@ -185,15 +185,23 @@ class ExportCommandTest {
         assertThat(outputs).isEmptyDirectory();
     }
 
+    /** The limit ends a count of zones. With a count that is stored, the export must refuse by itself. */
     @Test
     void aGraphOfZonesWithTooManyStatesIsRefusedWithItsSize() throws IOException {
-        CommandRun run = export("""
+        String text = """
                 module Robot { place idle = 1, busy
                   transition go : idle[0, 2000] -> busy  transition end : busy[1000, 3000] -> idle }
                 configuration Line { instance a : Robot  instance b : Robot }
-                """, "graph.aut");
+                """;
 
-        assertThat(run.expect(3).err()).containsPattern("configuration (Line )?has [0-9,]+ states, which is more than");
+        assertThat(export(text, "graph.aut", "--method", "zones").expect(3).err())
+                .contains("configuration Line: a configuration has 20,004 states, which is more than");
+
+        CommandRun.of("check", folder.resolve("model.tnces"), "--data", folder.resolve("data"))
+                .expect(0);
+        assertThat(export(text, "graph.aut").expect(3).err())
+                .contains("configuration Line has 20,004 states, which is more than");
+        assertThat(outputs).isEmptyDirectory();
     }
 
     private CommandRun export(String text, String output, String... options) throws IOException {

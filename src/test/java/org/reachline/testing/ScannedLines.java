@@ -28,16 +28,16 @@ public final class ScannedLines {
                 initial Slow
                 firing %s
                 """.formatted(
-                scan,
-                scan + 1,
-                random.nextInt(2),
-                random.nextInt(3),
-                random.nextInt(1, 7),
-                random.nextInt(4),
-                random.nextBoolean() ? "when moving" : "",
-                random.nextInt(4, 9),
-                random.nextBoolean() ? "urgent" : "",
-                List.of("dwelling", "tripped", "out").get(random.nextInt(3)),
-                random.nextInt(3) == 0 ? "concurrent" : "single"));
+                        scan,
+                        scan + 1,
+                        random.nextInt(2),
+                        random.nextInt(3),
+                        random.nextInt(1, 7),
+                        random.nextInt(4),
+                        random.nextBoolean() ? "when moving" : "",
+                        random.nextInt(4, 9),
+                        random.nextBoolean() ? "urgent" : "",
+                        List.of("dwelling", "tripped", "out").get(random.nextInt(3)),
+                        random.nextInt(3) == 0 ? "concurrent" : "single"));
     }
 }

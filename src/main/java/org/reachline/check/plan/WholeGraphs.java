@@ -67,9 +67,13 @@ public final class WholeGraphs implements GraphShelf {
 
     private Optional<GraphManifest> ofAnyKind(Task task) {
         TaskDynamics dynamics = dynamicsOf(task);
-        Optional<GraphManifest> zones =
-                ClockSetKind.suiting(new Nets(task)) == ClockSetKind.ZONES ? of(OF_ZONES, dynamics) : Optional.empty();
-        return zones.or(() -> of(OF_TASK, dynamics));
+        Nets nets = new Nets(task);
+        if (ClockSetKind.suiting(nets) == ClockSetKind.ZONES) {
+            return of(OF_ZONES, dynamics).or(() -> of(OF_TASK, dynamics));
+        }
+        // A search of diagrams may have turned to zones.
+        return of(OF_TASK, dynamics)
+                .or(() -> ClockSetKind.mayGainByZones(nets) ? of(OF_ZONES, dynamics) : Optional.empty());
     }
 
     private Optional<GraphManifest> of(byte[] kind, TaskDynamics dynamics) {

@@ -116,13 +116,16 @@ public final class ClockSetSpace implements StateSpace {
             case WORDS -> present.turned();
             case ZONES -> present.withZones();
             case DIAGRAMS -> encoding;
-            // An export numbers the states, which only diagrams can.
             default ->
-                ClockSetKind.suiting(nets) == ClockSetKind.ZONES
-                                && !(options.keepGraph() && options.method() == CheckOptions.Method.EXPLORE)
+                ClockSetKind.suiting(nets) == ClockSetKind.ZONES && !isForExport(options)
                         ? present.withZones()
                         : encoding;
         };
+    }
+
+    /** An export numbers the states, which only diagrams can. */
+    private static boolean isForExport(CheckOptions options) {
+        return options.keepGraph() && options.method() == CheckOptions.Method.EXPLORE;
     }
 
     @Override
@@ -135,11 +138,10 @@ public final class ClockSetSpace implements StateSpace {
                 present, own -> newWords(codecOf(SetEncoding.of(present.turned())), own, 0), portions.work(), pool));
     }
 
-    /** A graph that must be kept is sought under the kind that the nets speak for, so its search keeps to that. */
     @Override
     public Optional<EncodingTrial> trialOfZones(byte[] encoding, CheckOptions options, MemoryPool pool) {
         SetEncoding present = SetEncoding.of(encoding);
-        boolean isFree = !options.keepGraph()
+        boolean isFree = !isForExport(options)
                 && (options.method() == CheckOptions.Method.AUTO || options.method() == CheckOptions.Method.EXPLORE);
         if (present.ofZones() || !isFree || !ClockSetKind.mayGainByZones(nets)) {
             return Optional.empty();

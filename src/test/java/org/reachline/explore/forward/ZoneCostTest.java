@@ -12,12 +12,34 @@ import org.reachline.testing.Models;
 
 /** How the work of a search with zones grows with the timers beside short loops. Work is counted, and does not depend on the machine. */
 final class ZoneCostTest {
+    /** Ten times the scans in a stroke would give a hundred times the pairs of strokes. */
     @Test
-    void aScanWithAToleranceCostsLittleMoreBesideLongerStrokes() {
-        long brief = workOf(scannedStrokes("10, 11", 100), Long.MAX_VALUE);
-        System.out.println("W " + brief + " " + workOf(scannedStrokes("10, 11", 1000), 20_000_000)+ " " + workOf(scannedStrokes("10, 11", 10000), 20_000_000));
-        System.out.println("W " + workOf(scannedStrokes("10, 10", 100), 20_000_000) + " " + workOf(scannedStrokes("10, 10", 1000), 20_000_000)+ " " + workOf(scannedStrokes("10, 10", 10000), 20_000_000));
-        System.out.println("W " + workOf(cyclesBesideOvens(60), 20_000_000) + " " + workOf(cyclesBesideOvens(600), 20_000_000)+ " " + workOf(cyclesBesideOvens(6000), 20_000_000));
+    void theWorkBesideAScanWithAToleranceGrowsOnlyInProportionToTheStrokes() {
+        long allowed = 20 * workOf(scannedStrokes("10, 11", 100), Long.MAX_VALUE);
+
+        assertThat(workOf(scannedStrokes("10, 11", 1_000), allowed)).isLessThanOrEqualTo(allowed);
+    }
+
+    @Test
+    @KnownIssue(because = "the zones of an exact scan's turns never merge", failsWith = "the work beside an exact scan")
+    void anExactScanCostsAboutAsMuchAsOneWithATolerance() {
+        long allowed = 4 * workOf(scannedStrokes("10, 11", 2_000), Long.MAX_VALUE);
+
+        assertThat(workOf(scannedStrokes("10, 10", 2_000), allowed))
+                .as("the work beside an exact scan")
+                .isLessThanOrEqualTo(allowed);
+    }
+
+    @Test
+    @KnownIssue(
+            because = "each turn of a cycle widens the zones only a little",
+            failsWith = "the work beside long ovens")
+    void shortFreeCyclesCostLittleMoreBesideTimersAHundredTimesAsLong() {
+        long allowed = 4 * workOf(cyclesBesideOvens(60), Long.MAX_VALUE);
+
+        assertThat(workOf(cyclesBesideOvens(6_000), allowed))
+                .as("the work beside long ovens")
+                .isLessThanOrEqualTo(allowed);
     }
 
     private static String scannedStrokes(String period, int stroke) {

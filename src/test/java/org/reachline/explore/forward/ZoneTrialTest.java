@@ -67,9 +67,11 @@ final class ZoneTrialTest {
     }
 
     @Test
-    void aForcedMethodAndAGraphThatIsToBeKeptGetNoTrial() {
+    void aForcedMethodAndTheStatesForAnExportGetNoTrial() {
         for (CheckOptions options : List.of(
-                optionsOf(Method.DIAGRAMS), optionsOf(Method.WORDS), CheckOptions.DEFAULT.keepingGraph(Method.AUTO))) {
+                optionsOf(Method.DIAGRAMS),
+                optionsOf(Method.WORDS),
+                CheckOptions.DEFAULT.keepingGraph(Method.EXPLORE))) {
             assertThat(new ClockSetSpace(LINE).trialOfZones(new byte[0], options, pool))
                     .isEmpty();
         }

@@ -83,7 +83,8 @@ record SmallSpace(
                 bytesPerState,
                 inRounds,
                 (_, memory) -> Optional.of(scout.apply(memory)),
-                firstOfWords, zoneTrials);
+                firstOfWords,
+                zoneTrials);
     }
 
     /** Returns a space of clocks that begins with an encoding, and may turn between sets and words. */
@@ -93,7 +94,8 @@ record SmallSpace(
 
     /** Returns a space of clocks that has such a trial beside each search without zones. */
     SmallSpace tryingZones(Supplier<EncodingTrial> trials) {
-        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, scouts, firstOfWords, Optional.of(trials));
+        return new SmallSpace(
+                real, markingsPerOwner, bytesPerState, inRounds, scouts, firstOfWords, Optional.of(trials));
     }
 
     SmallSpace demanding(long bytesForEachState) {

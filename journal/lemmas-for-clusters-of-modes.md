@@ -67,4 +67,7 @@ That more than wins back the tenth which 0.6.0 had added. It gains less with man
 entries not checked, ticks not checked, steps not checked, a switch's guard or what it keeps left out of the key, guards left out of the match of windows, equal moments taken for equal states, and a verdict reused though its wait goes on outside.
 My first cases for ticks, for steps and for the verdict did **not** catch their mistakes. Wrong moments change no count unless a step follows them.
 
-`ReuseLimitsTest` had a case that was expected to fail: an explored task of one configuration after an edit to a timer. No lemma helps there. It now tests an edit to one of two products, and the manual states the other as a limit.
+No lemma helps an explored task after an edit to a timer. I had replaced that known issue of `ReuseLimitsTest` by an edit to one of two products. A second model put it back beside the new case, since the limit is still open.
+
+That model also read the keys, the reuse of verdicts and the match of narrower windows, and found no wrong answer. Its `RandomLemmasTest` edits random models of several modes in chains: windows, guards, targets and urgency of switches, what they keep, `anytime`, the rules of firing and timing, and the first mode.
+Over 600 chains of up to ten revisions agreed with the interpreter, also on fair and local claims. So did 11 revisions of a line of 9e10 states with release 0.6.0, on a store that a cancelled check had used.

@@ -67,4 +67,5 @@ A fourth revision had the right counts although two busy nodes were killed while
 - An explored task's properties are still judged only by the owners of its states.
 - `changeover_7` is sometimes slow, in release 0.6.0 too: 16 to 19 processor seconds for 10. In a cold process its composition has not counted after 1.2 s, so it is given up, and the search answers.
   When it is not given up, `changeover_7` and `changeover_8` take 12 to 24% more than in 0.6.0. The composing thread of the latter has 472 samples for 459, and the walks add 18 of 642.
-  The rest is outside Java code, so probably the compiler. I did not find its cause.
+  A second model measured the threads of `changeover_8`, three runs each on a loaded machine: 16.4 to 17.8 s for 13.6 to 14.2. The compilers take 1.3 s more, storing the lemmas 0.6, the collector 0.6, and composing 0.3.
+  The deciders are not the cause: their walks have 8 of 582 samples. With `--no-reuse` it is explored, in 13.6 to 13.9 s for 11.8 to 13.0, and that difference is the compilers' too. `safety_8` took 6.0 to 6.2 s for 5.7 to 5.9.

@@ -23,7 +23,7 @@ public final class Dice {
         return random.nextInt(low, high + 1);
     }
 
-    String of(String... choices) {
+    public String of(String... choices) {
         return of(List.of(choices));
     }
 

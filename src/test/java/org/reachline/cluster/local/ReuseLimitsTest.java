@@ -39,6 +39,24 @@ final class ReuseLimitsTest {
                 .containsExactlyInAnyOrder("Change", "Bus");
     }
 
+    /** Composition declines the lamp, so the states that are explored measure all work. */
+    @Test
+    @KnownIssue(because = "the edited configuration is explored whole", failsWith = "states explored with a warm store")
+    void unchangedModulesSaveMostWorkAfterAnEditToATimer() {
+        String line = """
+                module Order { place todo = 20, done  anytime transition make : todo -> done }
+                module Lamp(time) { place lit = 1, dark  anytime transition dim : lit[1, time] -> dark }
+                configuration C { instance a : Order  instance b : Order  instance c : Order  instance lamp : Lamp(%d) }
+                allow no_standstill
+                """;
+        check("warm", line.formatted(3), CheckOptions.DEFAULT, AMPLE_BYTES);
+
+        long warm = statesExplored("warm", line.formatted(4));
+        long cold = statesExplored("cold", line.formatted(4));
+
+        assertThat(warm).as("states explored with a warm store").isLessThan(cold / 2);
+    }
+
     @Test
     void aSearchInMemoryKeepsItsGraph() {
         assertThat(statesExploredForANewInvariant(AMPLE_BYTES)).isZero();

@@ -9,7 +9,7 @@ A composition saved nothing. On machines of which a third were replaced each min
 Time saturation can show the set that it has so far (`TimeSaturation.Milestones`). Every 15 s, or 15 times the cost of the last copy, the composition copies that set and the number of its layout into the store (`SavedCount`).
 It does so once more when the count is complete, and when its node is stopped. Another composition of the same task takes the set as further starting points. All of them are reachable, so it ends with the same sets. It also skips the trials of other orders.
 
-## What that gains
+## What the set alone gained
 
 The work is in millions of the meter's units, for lines of 1e8 states. Each figure is one run.
 
@@ -19,7 +19,7 @@ The work is in millions of the meter's units, for lines of 1e8 states. Each figu
 | Transfer | 22 | 24 | 24 | 22 |
 
 I had expected the rest of the count, and a little more. But the saved set does not say which of its parts were already closed, so all of it is ticked and fired once more. On the transfer line that costs as much as the whole count.
-A complete count is loaded as it is, and then only its edges and properties are left. To gain on every line, a save would need the finished part of each open node too. That was not built.
+A complete count is loaded as it is, and then only its edges and properties are left.
 
 A safety circuit of 4.8e10 states took 156 s on an overloaded machine, and 117 s from a save after 167 million units. Its 13 copies took 3.8 s each with their compression, which has since moved to another thread.
 With all its workers stopped by `TERM` every 45 s, it ended with exact counts after 222 s. Each of the four hand-overs took 3 to 6 s.
@@ -31,8 +31,29 @@ With victims drawn at random, it happened never to be hit, and took 192 s. That 
 Each life had about 46 processor seconds, and going over the saved set again seems to take most of that. So saving does not bring a lone composition to 1.5 times its calm time.
 [Further compositions](one-task-on-many-cores.md) on other machines should hide most losses, but the machine was too loaded to measure that.
 
-The philosophers below now take 5 s.
+## Saving how far each node was closed
+
+A second model looked for the cause, in one process: the same line, which takes 119 processor seconds to find its states, in lives of 46 s with the real schedule of saves. It found three.
+
+1. **A resumed count began by closing the whole saved set under steps,** which has no milestones. That took 31 to 36 s of a life. The save that followed held nothing new, so lives 3 and 4 stored a set of the same size.
+2. **Copies of 2 s or more put the next save 30 s away,** so a life had one save. After a loss the interval is now 4 times the cost of a copy, in place of 15.
+3. **With 1 GB, four of seven saves stored nothing,** since a copy reckons 48 bytes for each edge in half of the free memory. The workers of the run above had 1 GB. This is not mended.
+
+A save now also holds, for each node that was being closed, the part of it that had been ticked and fired (`TimeSaturation.resume`), and says which configurations are closed. A resumed count goes straight back down to the node that it was in.
+
+| Line of 1e8 states | Whole count | Saved at | Left with the set alone | Left now |
+|---|---|---|---|---|
+| Transfer | 23.5 | 9.5; 16.4 | 25.7; 25.6 | 20.6; 14.2 |
+| Queues | 17.1 | 5.9; 11.8 | 14.2; 12.2 | 13.8; 8.7 |
+| Changeover | 38.4 | 13.9; 24.5 | 39.0; 37.4 | 32.1; 23.4 |
+
+What is left is still more than the rest of a calm count: the relations are built again, the diagrams are loaded, and no result is remembered. Lives of a fifth of these small counts do not end them, since those costs fill a life.
+
+**It makes a save dearer.** The finished part of an open node is ragged, and can be twice as large as the set. The largest save of the long line has 47 MB for 17, and its copy took 8 s for 2 on an overloaded machine.
+The interval grows with that cost, so a calm count spends the same share on fewer saves. A hand-over takes longer. Parts that find no room are left out.
+
+I also tried tidying the forest before each save, and compressing one part before copying the next, to make room in 1 GB. The set alone still did not fit in the second life, so I took both out. A copy without weights and tables would take a sixth of the room.
 
 ## What it does not save
 
-A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing.
+A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing. They now take 5 s.

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.math.BigInteger;
 import java.util.BitSet;
@@ -10,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
@@ -49,6 +52,9 @@ final class Reachability {
 
     /** Moments that an earlier count has found, until their configuration's first turn takes them in. */
     private final List<Forest.Root> saved;
+
+    /** For each configuration, how far the earlier count had closed its {@link #saved} moments: see {@link TimeSaturation#resume}. */
+    private final ListMultimap<Integer, Forest.Root> doneParts = ArrayListMultimap.create();
 
     Reachability(SymbolicTask task) {
         this(task, CountSaver.NONE);
@@ -124,7 +130,7 @@ final class Reachability {
     /** Returns a number of moments that the task has at least. It may be called from within {@link #run}. */
     BigInteger known() {
         return task.modes.stream()
-                .map(mode -> task.counter.size(soFar(mode)))
+                .map(mode -> task.counter.size(soFar(mode).moments()))
                 .reduce(BigInteger.ZERO, BigInteger::add)
                 .max(task.counter.largestUnfinished());
     }
@@ -137,16 +143,17 @@ final class Reachability {
     }
 
     /** Takes some reachable moments of a configuration, before {@link #run}. */
-    void beginWith(SymbolicConfiguration mode, int someMoments) {
+    void beginWith(SymbolicConfiguration mode, CountSaver.Progress earlier) {
         notesLemmas = false;
-        saved.get(mode.index()).set(someMoments);
+        saved.get(mode.index()).set(earlier.moments());
+        earlier.doneParts().forEach(part -> doneParts.put(mode.index(), forest.hold(part)));
         paths.noteGap();
     }
 
     /** Saves all moments if that is due. It has run. */
     void saveIfDue() {
         if (saver.isDue()) {
-            saver.save(task, this::moments, true);
+            saver.save(task, this::soFar, true);
         }
     }
 
@@ -160,8 +167,14 @@ final class Reachability {
 
             @Override
             public void add(int set) {
+                add(set, List::of);
+            }
+
+            @Override
+            public void add(int set, Supplier<List<Integer>> done) {
                 if (saver.isDue()) {
-                    saver.save(task, any -> any.index() == mode.index() ? set : soFar(any), false);
+                    CountSaver.Progress own = new CountSaver.Progress(set, done.get());
+                    saver.save(task, any -> any.index() == mode.index() ? own : soFar(any), false);
                 }
                 if (ofHistory.isDue()) {
                     ofHistory.add(set);
@@ -170,8 +183,14 @@ final class Reachability {
         };
     }
 
-    private int soFar(SymbolicConfiguration mode) {
-        return moments(mode) == Forest.EMPTY ? saved.get(mode.index()).get() : moments(mode);
+    private CountSaver.Progress soFar(SymbolicConfiguration mode) {
+        return moments(mode) == Forest.EMPTY ? savedProgress(mode) : CountSaver.Progress.closed(moments(mode));
+    }
+
+    private CountSaver.Progress savedProgress(SymbolicConfiguration mode) {
+        return new CountSaver.Progress(
+                saved.get(mode.index()).get(),
+                doneParts.get(mode.index()).stream().map(Forest.Root::get).toList());
     }
 
     void run() {
@@ -284,15 +303,31 @@ final class Reachability {
         }
     }
 
+    /** Ends the closure that an earlier count had begun for a configuration, and returns whether there was one. */
+    private boolean resume(SymbolicConfiguration mode) {
+        CountSaver.Progress earlier = savedProgress(mode);
+        if (earlier.doneParts().isEmpty()) {
+            return false;
+        }
+        saved.get(mode.index()).set(Forest.EMPTY);
+        doneParts.removeAll(mode.index()).forEach(Forest.Root::close);
+        moments.get(mode.index())
+                .add(closures.get(mode.index())
+                        .resume(earlier.moments(), earlier.doneParts(), mode.dynamics().tick()));
+        history.add(mode, moments(mode));
+        return true;
+    }
+
     /** Returns whether its moments grew. */
     private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
+        boolean resumed = resume(mode);
         int arriving = news.stream()
                 .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
                 .reduce(seeds(mode), forest::union);
         saved.get(mode.index()).set(Forest.EMPTY);
         int known = moments(mode);
         if (forest.difference(arriving, known) == Forest.EMPTY) {
-            return false;
+            return resumed;
         }
         TimeSaturation.Milestones milestones = milestonesOf(mode);
         if (milestones.isDue()) {

@@ -14,7 +14,6 @@ import org.reachline.compose.layout.KnownOrders;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Model;
 import org.reachline.model.task.Share;
-import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * Gives one attempt the lemmas of earlier tasks, or the moments of a {@link SavedCount}. What does not fit its levels is computed
@@ -101,7 +100,7 @@ final class Restoration {
             }
         }
         if (saved != null) {
-            saved.moments().forEach(diagram -> load(task, reachability, diagram, saved.complete()));
+            saved.moments().forEach(moments -> load(task, reachability, moments, saved.complete()));
         }
     }
 
@@ -123,14 +122,19 @@ final class Restoration {
         return shares;
     }
 
-    private static void load(SymbolicTask task, Reachability reachability, MarkingDiagram diagram, boolean complete) {
-        SymbolicConfiguration mode = task.modes.get(diagram.configuration());
+    private static void load(SymbolicTask task, Reachability reachability, SavedCount.Moments saved, boolean complete) {
+        SymbolicConfiguration mode = task.modes.get(saved.all().configuration());
         int[] places = IntStream.range(0, mode.configuration().places().size()).toArray();
-        PackedSets.load(task.forest, mode, diagram, places).ifPresent(moments -> {
+        PackedSets.load(task.forest, mode, saved.all(), places).ifPresent(moments -> {
             if (complete) {
                 reachability.restore(mode, moments);
+            } else if (saved.closed()) {
+                reachability.beginWith(mode, CountSaver.Progress.closed(moments));
             } else {
-                reachability.beginWith(mode, moments);
+                List<Integer> doneParts = saved.doneParts().stream()
+                        .map(part -> PackedSets.load(task.forest, mode, part, places).orElseThrow())
+                        .toList();
+                reachability.beginWith(mode, new CountSaver.Progress(moments, doneParts));
             }
         });
     }

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.compose.layout.Grain;
+import org.reachline.testing.Dice;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
@@ -28,7 +33,7 @@ class SavedCountTest {
     private final Composer composer = new Composer(Store.NONE, memory);
 
     /** Goes on from a count, and saves at every so many chances. */
-    private static final class Saving implements Budget {
+    private static class Saving implements Budget {
         final List<SavedCount> counts = new ArrayList<>();
         private final Optional<SavedCount> earlier;
         private final int every;
@@ -101,20 +106,66 @@ class SavedCountTest {
         assertThat(memory.usedBytes()).isZero();
     }
 
-    @Test
-    void aCountThatGoesOnFromALateOneTakesLessWorkThanAWholeOne() {
-        Task task = Task.of(Models.parse(LineText.alone(Family.SAFETY.design("Line", 1e8, 2))));
-        Saving first = new Saving(Optional.empty(), 2_000);
+    @ParameterizedTest
+    @CsvSource({"SAFETY, 2000", "TRANSFER, 40"})
+    void aCountThatGoesOnFromALateOneTakesLessWorkThanAWholeOne(Family family, int chancesPerSave) {
+        Task task = Task.of(Models.parse(LineText.alone(family.design("Line", 1e8, 2))));
+        Saving first = new Saving(Optional.empty(), chancesPerSave);
         Outcome whole = composer.compose(task, first).outcome();
         SavedCount late = first.counts.stream()
                 .filter(count -> !count.complete())
                 .toList()
                 .getLast();
-        Saving second = new Saving(Optional.of(late), 2_000);
+        Saving second = new Saving(Optional.of(late), Integer.MAX_VALUE);
 
         assertThat(composer.compose(task, second).outcome().shares()).isEqualTo(whole.shares());
         assertThat(late.complete()).isFalse();
         assertThat(second.counts.getLast().work() - late.work())
                 .isLessThan(first.counts.getLast().work() * 3 / 4);
+    }
+
+    @Test
+    void aCompositionThatIsKilledAgainAndAgainGivesTheRightAnswer() {
+        // It has the most levels, and tidies its forest at every chance.
+        Composer fine = new Composer(Store.NONE, memory, new CompositionTuning(new Grain(0, 0), 0, Long.MAX_VALUE, 0, 0));
+        long savesBelowTheTop = LongStream.range(0, SEEDS)
+                .parallel()
+                .map(seed -> {
+                    Task task = seed % 4 < 2 ? RandomClaims.task(seed) : RandomModels.task(seed);
+                    return Composer.hasAnytimeWithDeadline(task.model())
+                            ? 0
+                            : savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
+                                    .flatMap(count -> count.moments().stream())
+                                    .filter(moments -> moments.doneParts().size() > 1)
+                                    .count();
+                })
+                .sum();
+
+        assertThat(savesBelowTheTop).isGreaterThan(SEEDS / 4);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    /** Each life goes on from the save of the one before, and each but the last ends with its own first save. */
+    private static List<SavedCount> savesUntilTheRightAnswer(Composer composer, Task task, Dice dice) {
+        List<SavedCount> saves = new ArrayList<>();
+        int kills = dice.between(1, 20);
+        while (true) {
+            int chances = saves.size() < kills ? dice.between(1, 12) : Integer.MAX_VALUE;
+            Saving life = new Saving(saves.reversed().stream().findFirst(), chances) {
+                @Override
+                public void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {
+                    super.saveCount(copy);
+                    if (!counts.getLast().complete()) {
+                        throw new CancellationException();
+                    }
+                }
+            };
+            try {
+                Outcomes.assertRight(task, composer.compose(task, life).outcome());
+                return saves;
+            } catch (CancellationException _) {
+                saves.addAll(life.counts);
+            }
+        }
     }
 }

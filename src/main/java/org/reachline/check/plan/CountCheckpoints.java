@@ -22,8 +22,12 @@ final class CountCheckpoints {
 
     private static final int COMPOSING_PER_SAVING = 15;
 
+    /** A composition that has lost one node is likely to lose the next. */
+    private static final int COMPOSING_PER_SAVING_AFTER_LOSS = 4;
+
     private final Consumer<SavedCount> store;
     private final Executor background;
+    private final int composingPerSaving;
     private Optional<SavedCount> earlier;
     private boolean saves = true;
     private boolean due;
@@ -37,6 +41,7 @@ final class CountCheckpoints {
         this.earlier = earlier;
         this.store = store;
         this.background = background;
+        composingPerSaving = earlier.isPresent() ? COMPOSING_PER_SAVING_AFTER_LOSS : COMPOSING_PER_SAVING;
     }
 
     /** Returns one that keeps nothing. */
@@ -84,7 +89,7 @@ final class CountCheckpoints {
         if (last) {
             endMillis = nowMillis;
         } else if (endMillis == Long.MAX_VALUE) {
-            dueMillis = nowMillis + Math.max(LEAST_MILLIS, COMPOSING_PER_SAVING * (nowMillis - startMillis));
+            dueMillis = nowMillis + Math.max(LEAST_MILLIS, composingPerSaving * (nowMillis - startMillis));
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Closes sets under steps and under a tick, which spans all levels and so defeats plain saturation.
@@ -33,9 +34,14 @@ public final class TimeSaturation {
         }
 
         default void add(int set) {}
+
+        /** Hears of one from which the closure can be {@link TimeSaturation#resume resumed}. The supplier serves only during the call. */
+        default void add(int set, Supplier<List<Integer>> doneParts) {
+            add(set);
+        }
     }
 
-    private record Frame(NodeBuilder node, int value) {}
+    private record Frame(NodeBuilder node, NodeBuilder done, int value) {}
 
     public TimeSaturation(Forest forest, Saturation steps, Milestones milestones) {
         this.milestones = milestones;
@@ -51,10 +57,35 @@ public final class TimeSaturation {
      * @param tick has at most one arc for each value, and reaches the identity only below the last level
      */
     public int close(int set, int closedPart, Relation tick) {
-        return close(set, closedPart, tick, scopes.top(), 0);
+        return close(set, closedPart, List.of(), tick, scopes.top(), 0);
     }
 
-    private int close(int set, int closedPart, Relation tick, SaturationScope scope, int level) {
+    /**
+     * Does the same, but goes on from a milestone, which may be one of another forest with the same levels.
+     *
+     * @param set the milestone, or any set that is closed and so its own only done part
+     * @param doneParts one for each node that was being closed, from the top down: the values on the way to the node, followed by its
+     *     part that had been ticked and fired. The later ones may be left out.
+     */
+    public int resume(int set, List<Integer> doneParts, Relation tick) {
+        return resume(set, Forest.EMPTY, doneParts, tick, scopes.top(), 0);
+    }
+
+    private int resume(
+            int set, int closedPart, List<Integer> doneParts, Relation tick, SaturationScope scope, int level) {
+        return doneParts.isEmpty()
+                ? close(set, closedPart, doneParts, tick, scope, level)
+                : close(
+                        set,
+                        forest.union(closedPart, doneParts.getFirst()),
+                        doneParts.subList(1, doneParts.size()),
+                        tick,
+                        scope,
+                        level);
+    }
+
+    /** The value that {@code doneBelow} begins with has the first turn, before tidying can make those sets invalid. */
+    private int close(int set, int closedPart, List<Integer> doneBelow, Relation tick, SaturationScope scope, int level) {
         if (set == closedPart || tick == Relation.IDENTITY) {
             return set;
         }
@@ -79,18 +110,26 @@ public final class TimeSaturation {
                 result.enqueue(value);
             }
         }
+        int resumed = valueOf(doneBelow);
+        List<Integer> doneParts = resumed == NodeBuilder.NO_VALUE
+                ? List.of()
+                : doneBelow.stream().map(part -> nodes.childAt(part, resumed)).toList();
         try (Forest.Root key = forest.hold(set);
                 Forest.Root fresh = forest.hold(Forest.EMPTY)) {
-            for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
+            for (int value = doneParts.isEmpty() ? result.dequeue() : resumed;
+                    value != NodeBuilder.NO_VALUE;
+                    value = result.dequeue()) {
                 forest.meter.spend(1);
                 boolean resting = rests(tick, value);
                 if (resting) {
                     Relation below = tick.arcs(value).below;
-                    frames.add(new Frame(result, value));
+                    frames.add(new Frame(result, done, value));
                     result.replace(
-                            value, close(result.child(value), done.child(value), below, scope.below(value), level + 1));
+                            value,
+                            resume(result.child(value), done.child(value), doneParts, below, scope.below(value), level + 1));
                     frames.removeLast();
                 }
+                doneParts = List.of();
                 if (!resting || scope.canMove(value)) {
                     fresh.set(frontier.of(result.child(value), done.child(value)));
                 }
@@ -143,8 +182,31 @@ public final class TimeSaturation {
             for (Frame frame : frames.reversed()) {
                 known = forest.copy(frame.node, frame.value, known);
             }
-            milestones.add(known);
+            milestones.add(known, () -> doneParts(new Frame(result, done, first)));
         }
+    }
+
+    private List<Integer> doneParts(Frame lowest) {
+        List<Integer> parts = new ArrayList<>();
+        for (int level = 0; level <= frames.size(); level++) {
+            Frame own = level < frames.size() ? frames.get(level) : lowest;
+            int part = forest.copy(own.done, own.value, own.done.child(own.value));
+            for (Frame above : frames.subList(0, level).reversed()) {
+                part = part == Forest.EMPTY ? part : forest.nodes.make(above.value, part);
+            }
+            parts.add(part);
+        }
+        return parts;
+    }
+
+    /** Returns the one value that some done parts begin with, unless all are empty. */
+    private int valueOf(List<Integer> doneParts) {
+        for (int part : doneParts) {
+            if (part != Forest.EMPTY) {
+                return forest.nodes.value(part, 0);
+            }
+        }
+        return NodeBuilder.NO_VALUE;
     }
 
     private static boolean rests(Relation tick, int value) {

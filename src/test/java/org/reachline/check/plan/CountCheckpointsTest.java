@@ -36,6 +36,16 @@ class CountCheckpointsTest {
     }
 
     @Test
+    void aCompositionThatHasLostANodeSpendsMoreOnSaving() {
+        CountCheckpoints resumed = new CountCheckpoints(Optional.of(COUNT), stored::add, background::add);
+
+        resumed.save(() -> Optional.of(() -> COUNT), List.of(15_000L, 18_000L).iterator()::next);
+
+        resumed.poll(33_000, false);
+        assertThat(resumed.isDue()).isTrue();
+    }
+
+    @Test
     void aHandoverEndsTheCompositionOnlyOnceItsCountIsStored() {
         checkpoints.poll(6_000, true);
         assertThat(checkpoints.isDue()).isTrue();

@@ -55,14 +55,19 @@ final class CountSaver {
             Map<SymbolicConfiguration, Supplier<MarkingDiagram>> copies = new LinkedHashMap<>();
             task.modes.stream()
                     .filter(mode -> progress.apply(mode).moments() != Forest.EMPTY)
-                    .forEach(mode -> copier.copy(mode, progress.apply(mode).moments()).ifPresent(copy -> copies.put(mode, copy)));
+                    .forEach(mode -> copier.copy(mode, progress.apply(mode).moments())
+                            .ifPresent(copy -> copies.put(mode, copy)));
             if (copier.isFull()) {
                 return Optional.empty();
             }
             List<Supplier<SavedCount.Moments>> all = new ArrayList<>();
             copies.forEach((mode, copy) -> all.add(withDoneParts(copier, mode, copy, progress.apply(mode))));
             return Optional.of(() -> new SavedCount(
-                    layout, work, complete, levels, all.stream().map(Supplier::get).toList()));
+                    layout,
+                    work,
+                    complete,
+                    levels,
+                    all.stream().map(Supplier::get).toList()));
         });
     }
 

@@ -313,7 +313,10 @@ final class Reachability {
         doneParts.removeAll(mode.index()).forEach(Forest.Root::close);
         moments.get(mode.index())
                 .add(closures.get(mode.index())
-                        .resume(earlier.moments(), earlier.doneParts(), mode.dynamics().tick()));
+                        .resume(
+                                earlier.moments(),
+                                earlier.doneParts(),
+                                mode.dynamics().tick()));
         history.add(mode, moments(mode));
         return true;
     }

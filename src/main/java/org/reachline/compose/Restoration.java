@@ -132,7 +132,8 @@ final class Restoration {
                 reachability.beginWith(mode, CountSaver.Progress.closed(moments));
             } else {
                 List<Integer> doneParts = saved.doneParts().stream()
-                        .map(part -> PackedSets.load(task.forest, mode, part, places).orElseThrow())
+                        .map(part ->
+                                PackedSets.load(task.forest, mode, part, places).orElseThrow())
                         .toList();
                 reachability.beginWith(mode, new CountSaver.Progress(moments, doneParts));
             }

@@ -12,12 +12,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.compose.layout.Grain;
-import org.reachline.testing.Dice;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Store;
+import org.reachline.testing.Dice;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomClaims;
@@ -127,7 +127,8 @@ class SavedCountTest {
     @Test
     void aCompositionThatIsKilledAgainAndAgainGivesTheRightAnswer() {
         // It has the most levels, and tidies its forest at every chance.
-        Composer fine = new Composer(Store.NONE, memory, new CompositionTuning(new Grain(0, 0), 0, Long.MAX_VALUE, 0, 0));
+        Composer fine =
+                new Composer(Store.NONE, memory, new CompositionTuning(new Grain(0, 0), 0, Long.MAX_VALUE, 0, 0));
         long savesBelowTheTop = LongStream.range(0, SEEDS)
                 .parallel()
                 .map(seed -> {

@@ -85,7 +85,8 @@ public final class TimeSaturation {
     }
 
     /** The value that {@code doneBelow} begins with has the first turn, before tidying can make those sets invalid. */
-    private int close(int set, int closedPart, List<Integer> doneBelow, Relation tick, SaturationScope scope, int level) {
+    private int close(
+            int set, int closedPart, List<Integer> doneBelow, Relation tick, SaturationScope scope, int level) {
         if (set == closedPart || tick == Relation.IDENTITY) {
             return set;
         }
@@ -126,7 +127,13 @@ public final class TimeSaturation {
                     frames.add(new Frame(result, done, value));
                     result.replace(
                             value,
-                            resume(result.child(value), done.child(value), doneParts, below, scope.below(value), level + 1));
+                            resume(
+                                    result.child(value),
+                                    done.child(value),
+                                    doneParts,
+                                    below,
+                                    scope.below(value),
+                                    level + 1));
                     frames.removeLast();
                 }
                 doneParts = List.of();

@@ -92,21 +92,22 @@ final class RandomLemmasTest {
     private static String firstRevision(long seed, Dice dice) {
         String text = LongStream.iterate(100 * seed, next -> next + 1)
                 .mapToObj(next -> RandomModels.draft(next).text())
-                .filter(draft -> draft.contains("switch ") && Pattern.compile(WINDOW).matcher(draft).find())
+                .filter(draft -> draft.contains("switch ")
+                        && Pattern.compile(WINDOW).matcher(draft).find())
                 .findFirst()
                 .orElseThrow()
                 .replace("configuration A {", "configuration A { instance archive : Archive")
                 .replaceAll("\\[d, ", "[1, ")
                 .replaceAll(", d]", ", 2]");
-        text = Pattern.compile(SWITCH)
-                .matcher(text)
-                .replaceAll(change -> "$2$3" + keep(dice));
+        text = Pattern.compile(SWITCH).matcher(text).replaceAll(change -> "$2$3" + keep(dice));
         if (dice.chance(0.25)) {
             // Only then do the times have a longer unit than 1.
             text = Pattern.compile("\\[(\\d+), (\\d+|inf)]")
                     .matcher(text)
-                    .replaceAll(window -> "[%d, %s]".formatted(
-                            2 * number(window, 1), window.group(2).equals("inf") ? "inf" : 2 * number(window, 1)))
+                    .replaceAll(window -> "[%d, %s]"
+                            .formatted(
+                                    2 * number(window, 1),
+                                    window.group(2).equals("inf") ? "inf" : 2 * number(window, 1)))
                     .replaceAll(" keep .*", " keep archive");
         }
         return text + "module Archive { place filed = 30000 }\n";
@@ -127,7 +128,8 @@ final class RandomLemmasTest {
         int by = dice.between(1, 2);
         return switch (dice.between(0, 13)) {
             case 0, 1 -> replaceOne(text, dice, WINDOW, window -> "[$1, " + (number(window, 2) + by) + "]");
-            case 2 -> replaceOne(text, dice, "\\[([1-9]), ", window -> "[" + Math.max(0, number(window, 1) - by) + ", ");
+            case 2 ->
+                replaceOne(text, dice, "\\[([1-9]), ", window -> "[" + Math.max(0, number(window, 1) - by) + ", ");
             case 3 -> replaceOne(text, dice, WINDOW, _ -> dice.of("[$1, $1]", "[$2, $2]", "[$1, inf]"));
             case 4 -> replaceOne(text, dice, SWITCH, change -> (change.group(1) == null ? "urgent " : "") + "$2$3$4");
             case 5, 6 -> replaceOne(text, dice, SWITCH, _ -> "$1$2$3" + keep(dice));
@@ -137,7 +139,11 @@ final class RandomLemmasTest {
             case 10 -> replaceOne(text, dice, "(?m)^initial \\w", _ -> "initial " + dice.of("A", "B", "C", "D"));
             case 11 -> replaceOne(text, dice, "-> [ABCD]\\b(?!.*keep)", _ -> "-> " + dice.of("A", "B", "C", "D"));
             case 12 ->
-                replaceOne(text, dice, "(?m)(?<!->\\n)^ *(transition \\w+ : \\w+(\\[\\d, inf])? -> \\w+)$", _ -> "anytime $1")
+                replaceOne(
+                                text,
+                                dice,
+                                "(?m)(?<!->\\n)^ *(transition \\w+ : \\w+(\\[\\d, inf])? -> \\w+)$",
+                                _ -> "anytime $1")
                         .replaceAll("(?m)^ *(anytime )+", "anytime ");
             default ->
                 text.replaceAll("(?m)^(firing|timing) .*", "")
@@ -169,14 +175,16 @@ final class RandomLemmasTest {
                         inModes(model, index -> index == mode ? marked(dice) : new Formula.Not(Formula.always())),
                         inModes(model, index -> index == mode || dice.chance(0.3) ? marked(dice) : Formula.always()),
                         dice.chance(0.3) ? dice.between(0, 8) : Claim.LeadsTo.NO_LIMIT));
-        return task.withClaims(Stream.concat(task.claims().stream().skip(9), waits).toList());
+        return task.withClaims(
+                Stream.concat(task.claims().stream().skip(9), waits).toList());
     }
 
     private static StateFormula inModes(Model model, Function<Integer, Formula> formula) {
-        return new StateFormula.Marking(IntStream.range(0, model.configurations().size())
-                .boxed()
-                .map(formula)
-                .toList());
+        return new StateFormula.Marking(
+                IntStream.range(0, model.configurations().size())
+                        .boxed()
+                        .map(formula)
+                        .toList());
     }
 
     private static Formula marked(Dice dice) {

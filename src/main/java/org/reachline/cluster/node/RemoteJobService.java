@@ -50,6 +50,7 @@ final class RemoteJobService implements JobService {
     private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(10);
 
     private static final Duration LOOK_AT_LEADER = Duration.ofMillis(200);
+    private static final int TRIES_AT_SUCCESSOR = 6;
 
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
@@ -245,7 +246,16 @@ final class RemoteJobService implements JobService {
         // A leader that stands still keeps its links open. Every request is safe to repeat, so its successor is asked.
         CompletableFuture<Boolean> replaced = reply.handle((_, _) -> false);
         noteReplacement(to.get(), replaced);
-        return replaced.thenCompose(again -> again ? send(request, wait, decoder) : reply);
+        return replaced.thenCompose(again -> again ? askSuccessor(request, wait, TRIES_AT_SUCCESSOR).thenApply(decoder) : reply);
+    }
+
+    /** A leader that has just been elected serves only after a moment. */
+    private CompletableFuture<Response> askSuccessor(ClientRequest request, Duration wait, int tries) {
+        return send(request, wait, response -> response)
+                .thenCompose(response -> response.kind() == Response.Kind.UNAVAILABLE && tries > 1
+                        ? CompletableFuture.supplyAsync(() -> tries - 1, ThreadPools.delaying(LOOK_AT_LEADER))
+                                .thenCompose(left -> askSuccessor(request, wait, left))
+                        : CompletableFuture.completedFuture(response));
     }
 
     private void noteReplacement(Peer asked, CompletableFuture<Boolean> replaced) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.platform.store.Cbor;
@@ -51,12 +52,13 @@ class RemoteJobServiceTest {
     }
 
     @Test
-    void aCallToALeaderThatStandsStillGoesToItsSuccessor() {
+    void aCallToALeaderThatStandsStillGoesToItsSuccessorOnceThatServes() {
         AtomicReference<String> leader = new AtomicReference<>("paused");
+        AtomicInteger asked = new AtomicInteger();
         try (MemoryNetwork network = new MemoryNetwork()) {
             network.join("paused").serve(Topic.SCHEDULE, _ -> new CompletableFuture<>());
             network.join("elected")
-                    .serve(Topic.SCHEDULE, _ -> CompletableFuture.completedFuture(Cbor.write(Response.of("served"))));
+                    .serve(Topic.SCHEDULE, _ -> CompletableFuture.completedFuture(Cbor.write(asked.incrementAndGet() < 3 ? Response.ofFailure(new UnavailableException("choosing a leader")) : Response.of("served"))));
             JobService jobs = new RemoteJobService(
                     network.join("member"),
                     () -> Optional.of(MemoryNetwork.peer(leader.get())),

@@ -25,3 +25,9 @@ a stopping node still counts for the cluster's size, so with 397 of 400 drained 
 The manual said 300 MB beyond `--memory`. With `--memory 500m`, 600 small jobs took four nodes from 230 to 260 MB up to 970 to 1,080 MB. One node's heap held 690 MB, of which 50 MB were live:
 the old generation grows to its limit without a full collection, on purpose, since a pause holds up a whole group. A lower limit would refuse large models, and a collection while idle would not lower the peak.
 So nothing was shrunk, and the manual now states the heap's limit plus what the JVM takes.
+
+## What a test as a user found
+
+A model acting as a tester drained a node of a spread search, workers that had become members, and the leader. The search went on from its checkpoint, and 40 of 40 configurations were reused.
+Draining every node was accepted, and jobs then waited for ever, so the last node is now refused. Two faults were found by reading: a leaving node called itself empty if the staying ones were silent for 2 s,
+and a drain ended with an error if a new leader had not yet heard the node.

@@ -20,15 +20,34 @@ probably because its composition waited behind all others while its hopeless sea
 Now a task without a forecast is taken to need what a running one of its line has had, and the first answer becomes the forecast of the others. That saves a quarter of the processor time. Later revisions also find more in the store: many took 3 to 10 s in place of 20.
 
 **The aim is missed:** the median is at 0.54 to 0.62 of a shorter night. A third would be 25 to 30 s, and the *first* answers come only after 21 to 35 s, since a composition has one thread and the JVM is cold. No order can do better than that.
-What is left: the first wave still tries searches beside its compositions. And in two runs one early revision took 127 and 148 s of processor time, probably in a search, and ended the night 9 to 11 s late.
+What is left: the first wave still tries searches beside its compositions.
+
+**One revision that took ten times the others.** A model acting as a tester saw it on the medium line: 68 s of processor time, of which the composition that answered took 1.8 s.
+In the cold JVM its first composition had shown 25 states after 1.2 s, and was given up. The next is due after 48 s of search. The others were rescued by their line's first answer,
+but the line was a hash of sizes rounded to powers of two, and this revision's clocks summed to 2,115 against 2,010. A revision with one more instance missed it too. So the guess that a composition waited for a core was wrong.
+Now lines are told by likeness (`LineShape`), and a composition that was given up within 2 s has a second trial after 8 s of search. The two were not timed apart.
+Three full nights with both took 85, 65 and 63 s, with medians of 42, 31 and 32 s, and no revision over 93 s of processor time. Their costliest revisions compose for about 50 s and use idle cores at the end.
+Nine medium revisions on two busy cores, where the fault did not show, took 59 to 60 s of processor time against 49 to 51 s. Other changes lay between those builds, and the cause was not looked for.
+
+**Ordering jobs across owners starved large ones.** In a simulation, one owner's job of 40 tasks ended at 619 s, with the night, behind another's 200 shorter jobs. On half of the cores it needs 200 s.
+So owners take turns by tasks again, and only each owner's own jobs go shortest first.
 
 A factory night with `--verdicts-only` has one task a revision, with a fixed estimate, so it goes first come, first served, as before.
 
 ## `submit`
 
 300 revisions of 390 kB took 33 s on two cores. Nine tenths of the samples were in reading each model, after its job existed, only to tell of mistakes early. No part of that reading had over a fifth, so no cache would have brought 5 s.
-A limit in time would make the exit code depend on the machine. So it reads models up to 400,000 elements in all, and says how many it left out.
-On a busy machine, with the JVM held to two processors, they now take 3.5, 5.4 and 6.6 s, with about 9 s of processor time. 300 revisions of the factory take 2.2 to 2.6 s.
+The first remedy read only the first models, and took 3.5 to 6.6 s. It was taken back: a later invalid model no longer gave exit code 2.
+
+The models were already read on all cores, but a client's serial collector stopped them all. Each model makes some 50 MB of garbage. With the parallel one:
+
+| Cores | Serial, s | Parallel, s |
+|---|---|---|
+| 24 | 26.0, 23.8 | 3.9 |
+| 8 | | 5.2 |
+| 2 | | 15.5, 16.0, with a fixed young part of 256 MB |
+
+Two cores miss the aim of 5 s, since reading one model takes about 70 ms.
 
 ## Short checks by day
 
@@ -40,6 +59,7 @@ On a busy machine, with the JVM held to two processors, they now take 3.5, 5.4 a
 
 The earlier 5.2 s was the worst of 162 checks on a busy machine. Nothing was changed for this. The slowest checks need 0.6 to 1.6 s of processor time themselves, on nodes that had just started.
 
-With the leader paused, 567 checks on a busy machine took up to 7.1, 7.4, 13.8 and 17.4 s in four phases. The last two are probably the script's own wait of 10 s for the paused member.
-The 7 s match a member's call to the paused leader, which ran to its limit (the 2 s asked for, and 5 s) although another had long been elected. Such a call now ends with 503 as soon as the member knows a new leader.
-The gain is not measured: the machine was too busy. So the aim of 4 s is not shown.
+With the leader paused once in each 46 s, on a quiet machine, the slowest 1% of 2,093 checks took 12.4 s. **The aim of 4 s is missed.** A member answered 503 once it knew a new leader,
+and the script then waited 10 s for the paused member. `reachline check` took up to 6.3 s around the pause, and about 4 s afterwards while the paused member was the first of its list.
+Passing the call on to the new leader gained nothing by itself (12.6 s of 2,047 checks), since that leader serves only some tenths of a second after it is known. The member now asks it for up to a second.
+That was tried on one pause only. A call that arrives during the election itself still gets 503, and the election took 2 to 3 s.

@@ -246,7 +246,8 @@ final class RemoteJobService implements JobService {
         // A leader that stands still keeps its links open. Every request is safe to repeat, so its successor is asked.
         CompletableFuture<Boolean> replaced = reply.handle((_, _) -> false);
         noteReplacement(to.get(), replaced);
-        return replaced.thenCompose(again -> again ? askSuccessor(request, wait, TRIES_AT_SUCCESSOR).thenApply(decoder) : reply);
+        return replaced.thenCompose(
+                again -> again ? askSuccessor(request, wait, TRIES_AT_SUCCESSOR).thenApply(decoder) : reply);
     }
 
     /** A leader that has just been elected serves only after a moment. */

@@ -58,7 +58,12 @@ class RemoteJobServiceTest {
         try (MemoryNetwork network = new MemoryNetwork()) {
             network.join("paused").serve(Topic.SCHEDULE, _ -> new CompletableFuture<>());
             network.join("elected")
-                    .serve(Topic.SCHEDULE, _ -> CompletableFuture.completedFuture(Cbor.write(asked.incrementAndGet() < 3 ? Response.ofFailure(new UnavailableException("choosing a leader")) : Response.of("served"))));
+                    .serve(
+                            Topic.SCHEDULE,
+                            _ -> CompletableFuture.completedFuture(Cbor.write(
+                                    asked.incrementAndGet() < 3
+                                            ? Response.ofFailure(new UnavailableException("choosing a leader"))
+                                            : Response.of("served"))));
             JobService jobs = new RemoteJobService(
                     network.join("member"),
                     () -> Optional.of(MemoryNetwork.peer(leader.get())),

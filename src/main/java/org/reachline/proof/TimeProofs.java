@@ -1,5 +1,7 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.Reads;
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,7 +24,7 @@ final class TimeProofs {
     private final Board board;
     private final StationLine line;
     private final Map<Integer, Boolean> lockFree = new ConcurrentHashMap<>();
-    private final Map<List<?>, Boolean> loopFree = new ConcurrentHashMap<>();
+    private final Map<List<?>, Optional<Fires>> suspects = new ConcurrentHashMap<>();
 
     TimeProofs(Board board, StationLine line) {
         this.board = board;
@@ -31,9 +33,9 @@ final class TimeProofs {
 
     /** Posts the modes without a time lock, and those without a cycle in no time. */
     void prove(ModeCluster cluster) {
-        boolean noLoops = rulesOutInstantLoops(cluster.modes, _ -> true, List.of());
+        boolean noLoops = structureRulesOutInstantLoops(cluster.modes, _ -> true);
         for (int mode : cluster.modes) {
-            if (noLoops || !hasTimers(mode) || rulesOutInstantLoops(List.of(mode), _ -> false, List.of())) {
+            if (noLoops || !hasTimers(mode) || structureRulesOutInstantLoops(List.of(mode), _ -> false)) {
                 lockFree.put(mode, true);
                 board.pass(new Question.NoZeroTimeCycle(mode), new Ruling.Passed(BY_STRUCTURE));
             }
@@ -52,10 +54,24 @@ final class TimeProofs {
                         mode, _ -> TimeLockProof.succeeds(net, line.model().rules(), List.of()));
     }
 
-    /** Whether no path through some modes, and some switches among them, has infinitely many steps in one instant, unless some rare transition is in infinitely many. */
-    boolean rulesOutInstantLoops(List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
+    /**
+     * Whether no path through some of a cluster's modes, and some switches among them, has infinitely many steps in one instant, unless some rare
+     * transition is in infinitely many. What the structure leaves in doubt is searched, station by station.
+     */
+    boolean rulesOutInstantLoops(ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
+        return suspects(modes, followed, rare)
+                .filter(suspects -> new Reads(List.of(), List.of(suspects)).stations(line, modes).stream()
+                        .allMatch(station -> InstantLoopSearch.rulesOut(cluster, station, suspects, followed)))
+                .isPresent();
+    }
+
+    private boolean structureRulesOutInstantLoops(List<Integer> modes, Predicate<LineSwitch> followed) {
+        return suspects(modes, followed, List.of()).filter(Fires::isEmpty).isPresent();
+    }
+
+    private Optional<Fires> suspects(List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
         if (!modes.stream().allMatch(this::isBounded)) {
-            return false;
+            return Optional.empty();
         }
         BitSet switches = new BitSet();
         for (int index = 0; index < line.switches().size(); index++) {
@@ -63,12 +79,9 @@ final class TimeProofs {
             switches.set(
                     index, modes.contains(change.source()) && modes.contains(change.target()) && followed.test(change));
         }
-        return loopFree.computeIfAbsent(
+        return suspects.computeIfAbsent(
                 List.of(modes, switches, rare),
-                _ -> new ZenoProof(line, rare)
-                        .areRuledOut(
-                                modes,
-                                switches.stream().mapToObj(line.switches()::get).toList()));
+                _ -> new ZenoProof(line, rare).suspects(modes, switches.stream().mapToObj(line.switches()::get).toList()));
     }
 
     private boolean hasTimers(int mode) {

@@ -74,7 +74,7 @@ final class WaitProof {
 
     void prove(Effort effort, TimeProofs time) {
         if (properties.isEmpty()
-                || !time.rulesOutInstantLoops(
+                || !time.rulesOutInstantLoops(cluster, 
                         cluster.modes, family::carries, family.fairness().rare())) {
             return;
         }

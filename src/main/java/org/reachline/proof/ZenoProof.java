@@ -1,5 +1,7 @@
 package org.reachline.proof;
 
+import java.util.ArrayList;
+import java.util.Optional;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -33,15 +35,25 @@ final class ZenoProof {
         this.rare = rare;
     }
 
-    /** Returns false if it cannot tell. */
-    boolean areRuledOut(List<Integer> modes, List<LineSwitch> switches) {
+    /**
+     * Returns all transitions that such a path through some modes and switches may fire infinitely often. So there is no such path if there are
+     * none. It returns nothing if switches that keep nothing may come again and again.
+     */
+    Optional<Fires> suspects(List<Integer> modes, List<LineSwitch> switches) {
         List<LineSwitch> keeping =
                 switches.stream().filter(LineSwitch::keepsAnything).toList();
+        if (mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))) {
+            return Optional.empty();
+        }
         List<LineSwitch> recurring =
                 keeping.stream().filter(change -> mayRecur(change, keeping)).toList();
-        return !mayStartAgainAndAgain(modes, switches, graphOf(modes, keeping))
-                && StrongParts.of(graphOf(modes, recurring)).stream()
-                        .allMatch(part -> areRuledOutWithin(part, recurring));
+        List<List<Integer>> suspects = new ArrayList<>(line.noTransitions().transitions());
+        for (Set<Integer> part : StrongParts.of(graphOf(modes, recurring))) {
+            UnitedNet net = new UnitedNet(line, part, rare);
+            BitSet own = suspectsWithin(part, net, recurring);
+            part.forEach(mode -> suspects.set(mode, net.transitionsOf(own, mode)));
+        }
+        return Optional.of(new Fires(suspects));
     }
 
     /**
@@ -98,7 +110,7 @@ final class ZenoProof {
         return Graphs.hasCycle(restarts);
     }
 
-    private boolean areRuledOutWithin(Set<Integer> part, List<LineSwitch> switches) {
+    private BitSet suspectsWithin(Set<Integer> part, UnitedNet net, List<LineSwitch> switches) {
         BitSet restarted = new BitSet();
         for (LineSwitch change : switches) {
             if (part.contains(change.source()) && part.contains(change.target())) {
@@ -107,17 +119,14 @@ final class ZenoProof {
                         .forEach(restarted::set);
             }
         }
-        UnitedNet net = new UnitedNet(line, part, rare);
         List<BitSet> stations = restarted.stream()
                 .mapToObj(index -> line.stations().get(index).places())
                 .toList();
         BitSet unknown = new BitSet();
         stations.forEach(unknown::or);
         BitSet recurring = net.recurring(net.undelayed(), unknown);
-        return recurring.isEmpty()
-                || (stations.stream()
-                                .noneMatch(places ->
-                                        net.afterStartOf(places, recurring).mayChange(places))
-                        && net.recurring(recurring, new BitSet()).isEmpty());
+        return recurring.isEmpty() || stations.stream().anyMatch(places -> net.afterStartOf(places, recurring).mayChange(places))
+                ? recurring
+                : net.recurring(recurring, new BitSet());
     }
 }

@@ -43,6 +43,21 @@ class ProofReachTest {
     }
 
     @Test
+    void aStationThatIsPutBackHoldsUpNoWaitUnlessItCanMoveWhileItCanBeTakenOut() {
+        assertTellsApart("""
+                import standard
+                module Panel { output condition started = running  place running = 1, setup
+                  transition stop : running[4, inf] -> setup  transition resume : setup[4, inf] -> running }
+                module Press { place idle = 1, busy  transition start : idle[1, inf] -> busy  transition done : busy[2, inf] -> idle }
+                configuration Out { instance panel : Panel  instance press : Press }
+                configuration All extends Out { instance permit : OnDelay(2)  connect panel.started -> permit.run }
+                initial All
+                switch take_out : All -> Out when panel.%s keep all  switch put_back : Out -> All keep all
+                property claim : press.busy leads to press.idle within 2
+                """, "setup", "running");
+    }
+
+    @Test
     void aPlannedEndWithoutTimersIsNoStandstill() {
         assertThat(LadderRuns.climb("""
                         module Timer { place running = 1, over  transition elapse : running[5, inf] -> over }

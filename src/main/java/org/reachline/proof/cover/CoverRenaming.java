@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import org.reachline.proof.cover.PathFormula.OnNoLoop;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,7 +67,7 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
             case Negation(PathFormula operand) -> suits(operand);
             case All(List<PathFormula> operands) -> operands.stream().allMatch(CoverRenaming::suits);
             case CanReach reach -> suits(reach.through()) && suits(reach.goal());
-            case CanReachAfter _, MustReach _, WaitsEnd _, Settles _ -> false;
+            case CanReachAfter _, MustReach _, WaitsEnd _, Settles _, OnNoLoop _ -> false;
         };
     }
 
@@ -89,7 +90,7 @@ record CoverRenaming(int[] places, int[] modes, int[] facts, int[] signals) {
                         .sorted(Comparator.comparing(Object::toString))
                         .toList());
             case CanReach reach -> of(reach);
-            case CanReachAfter _, MustReach _, WaitsEnd _, Settles _ ->
+            case CanReachAfter _, MustReach _, WaitsEnd _, Settles _, OnNoLoop _ ->
                 throw new IllegalArgumentException("this formula is judged without symmetry");
         };
     }

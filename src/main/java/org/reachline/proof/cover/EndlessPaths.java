@@ -60,6 +60,19 @@ final class EndlessPaths {
         return paths;
     }
 
+    /** Returns the markings on loops of some edges that have a step with a signal, whether or not time passes on them. */
+    static BitSet loopsWith(int signal, Arena arena, IntPredicate edges) {
+        EndlessPaths paths = new EndlessPaths(arena, new FairSignals(List.of(), List.of(), List.of()));
+        arena.reached.stream().forEach(marking -> paths.addEdges(marking, edges));
+        BitSet onLoops = new BitSet();
+        for (Set<Integer> part : paths.partsOf(arena.reached.stream().boxed().toList(), arena.reached::get, _ -> true)) {
+            if (paths.innerEdges(part).intStream().anyMatch(edge -> arena.graph.move(edge).has(signal))) {
+                part.forEach(onLoops::set);
+            }
+        }
+        return onLoops;
+    }
+
     private void addEdges(int marking, IntPredicate edges) {
         for (int edge = graph.firstEdge(marking); edge < graph.firstEdge(marking + 1); edge++) {
             CoverMove move = graph.move(edge);

@@ -62,6 +62,11 @@ public sealed interface PathFormula {
      */
     record HasFairPath(FairSignals fairness, List<Integer> unavoidable, int escape) implements PathFormula {}
 
+    /**
+     * No loop of edges through the state has a step with a signal, if it has none with the signal {@code barred}, and only switches with a mark.
+     */
+    record OnNoLoop(int signal, int barred, int switches) implements PathFormula {}
+
     /** Each wait that begins in the state, or with a step from it, ends. It rests on the same proof. */
     record WaitsEnd(WaitSides sides, FairSignals fairness) implements PathFormula {}
 

@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import org.reachline.proof.cover.PathFormula.OnNoLoop;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -82,6 +83,10 @@ final class PathJudge {
                         withRenamings(unavoidable),
                         withAllRenamingsOf(escape),
                         switching);
+            case OnNoLoop(int signal, int barred, int switches) -> arena.allBut(EndlessPaths.loopsWith(signal, arena, edge -> {
+                CoverSwitch change = graph.move(edge).change();
+                return change == null ? !graph.move(edge).has(barred) : change.marks().get(switches);
+            }));
             case Settles settles -> settling(settles);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
@@ -101,7 +106,7 @@ final class PathJudge {
                     FallsDue _,
                     HasEdge _,
                     CanReachAfter _,
-                    Settles _,
+                    Settles _, OnNoLoop _,
                     MustReach _,
                     WaitsEnd _ -> arena.reached;
         };

@@ -1,0 +1,61 @@
+package org.reachline.proof;
+
+import static org.reachline.proof.StationGraph.only;
+import static org.reachline.proof.StationGraph.union;
+import static org.reachline.proof.StationGraph.without;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.proof.cover.PathFormula;
+import org.reachline.proof.cover.PathQuery;
+import org.reachline.proof.line.Boundary;
+import org.reachline.proof.line.Cover;
+import org.reachline.proof.line.CoverBuilder;
+import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.Reads;
+
+/**
+ * Rules out that a station fires for ever in one instant, where the {@link ZenoProof} cannot. A station that a switch starts afresh might move at
+ * once, but not while the switch is open. So it searches the station, with the small ones that it and the switches read, for a loop of suspects.
+ */
+final class InstantLoopSearch {
+    private InstantLoopSearch() {}
+
+    /** @param suspects all transitions that may fire infinitely often in one instant, if only the followed switches are taken */
+    static boolean rulesOut(ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {
+        StationGraph graph = cluster.graph;
+        BitSet read = graph.withThoseReadBy(only(station));
+        cluster.modes.stream()
+                .flatMap(mode -> cluster.line.switchesFrom(mode).stream())
+                .filter(change -> followed.test(change)
+                        && !change.keeps(cluster.line.stations().get(station)))
+                .forEach(change -> read.or(change.guard().readStations()));
+        BitSet slice = union(only(station), without(read, union(graph.composite, graph.counting)));
+        Rung rung = new Rung("", slice, slice, 1, Effort.SLICES.sliceWork);
+        if (cluster.isTooLarge(PathQuery.class, rung)) {
+            return false;
+        }
+        CoverBuilder builder = cluster.newCover(rung, Reads.NOTHING);
+        Fires own = Boundary.partOf(suspects, cluster.line, owner -> owner == station);
+        Fires barred = Boundary.partOf(allBut(suspects, cluster), cluster.line, graph.withDriversOf(slice)::get);
+        PathFormula formula = new PathFormula.OnNoLoop(
+                builder.signal(own).orElseThrow(), builder.signal(barred).orElseThrow(), builder.mark(followed));
+        Cover cover = builder.build();
+        return cluster.ask(cover, new PathQuery(List.of(new PathQuery.Asked(formula, true)), 1), rung)
+                .filter(proofs -> proofs.everywhere().getFirst().cardinality()
+                        == cover.net().modes().size())
+                .isPresent();
+    }
+
+    private static Fires allBut(Fires some, ModeCluster cluster) {
+        return new Fires(IntStream.range(0, cluster.line.modes().size())
+                .mapToObj(mode -> IntStream.range(0, cluster.line.mode(mode).stationOf().length)
+                        .filter(index -> !some.transitions().get(mode).contains(index))
+                        .boxed()
+                        .toList())
+                .toList());
+    }
+}

@@ -19,7 +19,7 @@ import org.reachline.proof.line.Reads;
 
 /**
  * Rules out that a station fires for ever in one instant, where the {@link ZenoProof} cannot. A station that a switch starts afresh might move at
- * once, but not while the switch is open. So it searches the station, with the small ones that it and the switches read, for a loop of suspects.
+ * once, but not while the switch is open. So it searches the station, with the basic ones that it and the switches read, for a loop of suspects.
  */
 final class InstantLoopSearch {
     private InstantLoopSearch() {}
@@ -33,8 +33,8 @@ final class InstantLoopSearch {
                 .filter(change -> followed.test(change)
                         && !change.keeps(cluster.line.stations().get(station)))
                 .forEach(change -> read.or(change.guard().readStations()));
-        BitSet slice = union(only(station), without(read, union(graph.composite, graph.counting)));
-        Rung rung = new Rung("", slice, slice, 1, Effort.SLICES.sliceWork);
+        BitSet slice = union(only(station), without(read, graph.composite));
+        Rung rung = new Rung("", slice, slice, 1, Effort.LEMMAS.sliceWork);
         if (cluster.isTooLarge(PathQuery.class, rung)) {
             return false;
         }

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.Optional;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -52,13 +53,20 @@ public final class Ladder implements Decider {
 
     @Override
     public void decide(Board board, Resources resources) {
-        Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, resources, refutingWork));
+        Supplier<StationLine> line = Suppliers.memoize(() -> new StationLine(board.questions().model()));
+        CoverRuns runs = new CoverRuns(resources);
+        Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, line.get(), runs, resources, refutingWork));
+        // The stations of a flat model are a guess, whose interfaces may hide what a proof needs.
+        Supplier<Optional<Climb>> ungrouped = Suppliers.memoize(() -> line.get().ungrouped().map(own -> new Climb(board, own, runs, resources, refutingWork)));
         for (Effort effort : Effort.values()) {
             if (effort == Effort.LEMMAS) {
                 beforeLargePasses.decide(board, resources);
             }
             if (!board.isDecided()) {
                 climb.get().pass(effort);
+            }
+            if (!board.isDecided() && effort != Effort.SLICES) {
+                ungrouped.get().ifPresent(other -> other.pass(effort));
             }
         }
     }
@@ -73,12 +81,10 @@ public final class Ladder implements Decider {
         private final TimeProofs time;
         private final List<PathGoal> pathGoals;
 
-        Climb(Board board, Resources resources, long refutingWork) {
+        Climb(Board board, StationLine line, CoverRuns runs, Resources resources, long refutingWork) {
             this.board = board;
             this.resources = resources;
-            StationLine line = new StationLine(board.questions().model());
             List<Boundary> boundaries = Boundaries.of(line);
-            CoverRuns runs = new CoverRuns(resources);
             Supplier<WalkNets> nets = Suppliers.memoize(() -> new WalkNets(line.model()));
             Refuter refuter = new Refuter(board, runs, nets, refutingWork);
             clusters = joinedModes(line).stream()

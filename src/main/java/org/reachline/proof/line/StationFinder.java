@@ -56,13 +56,14 @@ final class StationFinder {
         }
     }
 
-    StationFinder(Model model) {
+    /** @param grouping whether to group the instances of a flat model */
+ StationFinder(Model model, boolean grouping) {
         model.configurations().forEach(net -> open(net.instances(), net));
         List<List<Instance>> tops = model.configurations().stream()
                 .map(net -> unopened(net.instances()).toList())
                 .toList();
         boolean flat = tops.stream().flatMap(List::stream).map(Contents::of).noneMatch(Contents::isComposite);
-        Function<Instance, Object> group = flat ? new ControlLoops(model, tops)::groupOf : Instance::path;
+        Function<Instance, Object> group = flat && grouping ? new ControlLoops(model, tops)::groupOf : Instance::path;
         for (Configuration net : model.configurations()) {
             members.add(tops.get(members.size()).stream()
                     .collect(Collectors.groupingBy(group, LinkedHashMap::new, Collectors.toList()))

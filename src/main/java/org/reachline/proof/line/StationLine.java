@@ -1,5 +1,6 @@
 package org.reachline.proof.line;
 
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
@@ -34,9 +35,16 @@ public final class StationLine {
     private final List<List<LineSwitch>> switchesBySource;
     private final BitSet entries = new BitSet();
 
-    public StationLine(Model model) {
+    public StationLine(Model model) { this(model, true); }
+
+    /** Returns the same line with each instance of a flat model by itself, if some of those are grouped in this one. */
+    public Optional<StationLine> ungrouped() {
+        return stations.stream().anyMatch(station -> station.instances().size() > 1) ? Optional.of(new StationLine(model, false)) : Optional.empty();
+    }
+
+    private StationLine(Model model, boolean grouping) {
         this.model = model;
-        StationFinder finder = new StationFinder(model);
+        StationFinder finder = new StationFinder(model, grouping);
         List<List<StationFinder.Members>> members = finder.members;
         stations = List.copyOf(finder.stations);
         stationOfPlace = new int[stations.isEmpty() ? 0 : stations.getLast().endPlace()];

@@ -168,3 +168,8 @@ Two catalogs cannot show [what is left with three](bugs/third-copy-cancels-merge
 | `FenceWatch` | It passes over noted endings that are no answers. Another model found it as strict, but it checks nothing of a stale attempt's ending that is no answer. |
 | `ThreadShortageTest` | Its lack [lasts a minute again](bugs/api-deaf-after-lack-of-threads.md). Its processes have the [launcher's collector](bugs/break7-collector-hangs-without-thread.md), which nobody else has checked. |
 | `ChangingMembersTortureTest` | It once missed an acknowledged write after a recovery from one survivor, on a loaded machine. It had waited for the end of the survivor's log, which is in memory, and then cut the power. It now waits for that log's sync. The cause is from reading, and the failure was not repeated. |
+
+## A rename beside a new instance
+
+`ComparisonTest` expected that a revision is unsure if it renames a module, keeps its invariant and adds an instance. The gate now follows that rename, and the
+revision loosens nothing, so it passes. A model that did not write the change made that so in the test, and added the same revision with a looser invariant, which must not pass.

@@ -81,12 +81,15 @@ What failed:
 | A broadcast that a station ignores wiped its phase | Such an edge leaves phase and clock alone. |
 | A timer whose guard reads another station had no cap | If an instant step leaves its place whenever the guard fails, it is a deadline either way. On an interface, the timer has run at least as long as the interface's clock. |
 | An operator who needs 45 s was of no use | The prover waits, as long as nothing touches that place. |
+| A station that is put back into service might move at once, again and again, so no `leads to` could be proved | The station is searched with what it and the switches read, for a loop of the steps that the structure leaves in doubt. |
 | A switch restarted an interface's clock if any clock of the station changed | It does only in the phases in which such a clock may run. |
 
 ## Flat models
 
 A model without composite modules is grouped by its wiring. With all composites opened, the full factory falls into its own stations again, but for one saw in two parts, and is decided as quickly.
 Loops of conditions alone missed a filler that works by events. Loops of both join neighbouring stations, so they count only while they are small. A robot and its baths, and a panel and one wrapper, were wrongly joined at first.
+
+On a rail junction that was held back, the groups' interfaces hid what the proofs needed, and 21 verdicts stayed open where one had. So each pass now tries the instances ungrouped too. That plant has thus shaped one decision.
 
 ## Slack, which lost
 

@@ -43,7 +43,9 @@ public final class ControllerParts {
     }
 
     private static List<Instance> divided(Configuration net, List<Instance> instances) {
-        return instances.stream().map(instance -> divided(net, instance)).toList();
+        return instances.isEmpty()
+                ? instances
+                : instances.stream().map(instance -> divided(net, instance)).toList();
     }
 
     private static Instance divided(Configuration net, Instance instance) {

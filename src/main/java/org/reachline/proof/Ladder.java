@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import java.util.Optional;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -53,11 +53,13 @@ public final class Ladder implements Decider {
 
     @Override
     public void decide(Board board, Resources resources) {
-        Supplier<StationLine> line = Suppliers.memoize(() -> new StationLine(board.questions().model()));
+        Supplier<StationLine> line =
+                Suppliers.memoize(() -> new StationLine(board.questions().model()));
         CoverRuns runs = new CoverRuns(resources);
         Supplier<Climb> climb = Suppliers.memoize(() -> new Climb(board, line.get(), runs, resources, refutingWork));
         // The stations of a flat model are a guess, whose interfaces may hide what a proof needs.
-        Supplier<Optional<Climb>> ungrouped = Suppliers.memoize(() -> line.get().ungrouped().map(own -> new Climb(board, own, runs, resources, refutingWork)));
+        Supplier<Optional<Climb>> ungrouped = Suppliers.memoize(
+                () -> line.get().ungrouped().map(own -> new Climb(board, own, runs, resources, refutingWork)));
         for (Effort effort : Effort.values()) {
             if (effort == Effort.LEMMAS) {
                 beforeLargePasses.decide(board, resources);

@@ -169,7 +169,8 @@ final class PathTranslator {
 
     /** No path avoids the end for ever, and none meets a state with neither side before it. */
     private PathFormula mustReach(StateFormula through, StateFormula end) {
-        if (!time.rulesOutInstantLoops(cluster, 
+        if (!time.rulesOutInstantLoops(
+                cluster,
                 cluster.modes,
                 change -> goal.takesSwitches() && change.keepsAnything(),
                 goal.scope.fairness().rare())) {

@@ -47,8 +47,8 @@ final class RunOutProofs {
         policy = RunOutPolicy.of(cluster, declared);
         inputs = new ProgressProofs(cluster, time, new ProgressProofs.AllPaths(policy.fairness(), Set.of(), false));
         List<LineSwitch> switches = cluster.modes.stream()
-                .filter(mode -> time.rulesOutInstantLoops(cluster, 
-                        List.of(mode), _ -> false, policy.fairness().rare()))
+                .filter(mode -> time.rulesOutInstantLoops(
+                        cluster, List.of(mode), _ -> false, policy.fairness().rare()))
                 .flatMap(mode -> cluster.line.switchesFrom(mode).stream())
                 .toList();
         Set<LineCondition.Part> parts = new LinkedHashSet<>();

@@ -1,11 +1,10 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.Reads;
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.reachline.decide.Board;
@@ -14,6 +13,7 @@ import org.reachline.decide.Ruling;
 import org.reachline.model.Configuration;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.line.LineSwitch;
+import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 import org.reachline.semantics.warning.TimeLockProof;
 
@@ -58,10 +58,12 @@ final class TimeProofs {
      * Whether no path through some of a cluster's modes, and some switches among them, has infinitely many steps in one instant, unless some rare
      * transition is in infinitely many. What the structure leaves in doubt is searched, station by station.
      */
-    boolean rulesOutInstantLoops(ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
+    boolean rulesOutInstantLoops(
+            ModeCluster cluster, List<Integer> modes, Predicate<LineSwitch> followed, List<Fires> rare) {
         return suspects(modes, followed, rare)
-                .filter(suspects -> new Reads(List.of(), List.of(suspects)).stations(line, modes).stream()
-                        .allMatch(station -> InstantLoopSearch.rulesOut(cluster, station, suspects, followed)))
+                .filter(suspects -> new Reads(List.of(), List.of(suspects))
+                        .stations(line, modes).stream()
+                                .allMatch(station -> InstantLoopSearch.rulesOut(cluster, station, suspects, followed)))
                 .isPresent();
     }
 
@@ -81,7 +83,10 @@ final class TimeProofs {
         }
         return suspects.computeIfAbsent(
                 List.of(modes, switches, rare),
-                _ -> new ZenoProof(line, rare).suspects(modes, switches.stream().mapToObj(line.switches()::get).toList()));
+                _ -> new ZenoProof(line, rare)
+                        .suspects(
+                                modes,
+                                switches.stream().mapToObj(line.switches()::get).toList()));
     }
 
     private boolean hasTimers(int mode) {

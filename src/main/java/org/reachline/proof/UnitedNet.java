@@ -1,6 +1,7 @@
 package org.reachline.proof;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,9 +32,9 @@ final class UnitedNet {
     /** For each member, all that drive it in any of the modes. */
     private final List<Set<Integer>> drivers = new ArrayList<>();
     /** By mode and transition, the member. */
- private final Map<Integer, int[]> membersIn = new HashMap<>();
+    private final Map<Integer, int[]> membersIn = new HashMap<>();
 
- /** By place, the least and the most declared tokens among the modes that have it. */
+    /** By place, the least and the most declared tokens among the modes that have it. */
     private final int[] leastTokens;
 
     private final int[] mostTokens;
@@ -65,7 +66,7 @@ final class UnitedNet {
                     .map(index -> indexes.computeIfAbsent(memberOf(mode, index, stopped.get(index)), this::add))
                     .toArray();
             membersIn.put(number, own);
- for (int index = 0; index < own.length; index++) {
+            for (int index = 0; index < own.length; index++) {
                 Set<Integer> all = drivers.get(own[index]);
                 mode.net().transitions().get(index).triggers().forEach(some -> some.forEach(one -> all.add(own[one])));
             }
@@ -98,7 +99,10 @@ final class UnitedNet {
     /** Returns the transitions of one of its modes that are some members. */
     List<Integer> transitionsOf(BitSet some, int mode) {
         int[] own = requireNonNull(membersIn.get(mode));
-        return IntStream.range(0, own.length).filter(index -> some.get(own[index])).boxed().toList();
+        return IntStream.range(0, own.length)
+                .filter(index -> some.get(own[index]))
+                .boxed()
+                .toList();
     }
 
     /** Returns the members that can fire twice in one instant, as far as their own arcs and guards tell. */

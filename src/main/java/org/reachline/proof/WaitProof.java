@@ -74,8 +74,11 @@ final class WaitProof {
 
     void prove(Effort effort, TimeProofs time) {
         if (properties.isEmpty()
-                || !time.rulesOutInstantLoops(cluster, 
-                        cluster.modes, family::carries, family.fairness().rare())) {
+                || !time.rulesOutInstantLoops(
+                        cluster,
+                        cluster.modes,
+                        family::carries,
+                        family.fairness().rare())) {
             return;
         }
         List<Rung> rungs = cluster.rungs.all(reads.stations(line, cluster.modes), effort);

@@ -1,14 +1,14 @@
 package org.reachline.proof;
 
-import java.util.ArrayList;
-import java.util.Optional;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.reachline.model.StateFormula.Fires;
@@ -125,7 +125,10 @@ final class ZenoProof {
         BitSet unknown = new BitSet();
         stations.forEach(unknown::or);
         BitSet recurring = net.recurring(net.undelayed(), unknown);
-        return recurring.isEmpty() || stations.stream().anyMatch(places -> net.afterStartOf(places, recurring).mayChange(places))
+        return recurring.isEmpty()
+                        || stations.stream()
+                                .anyMatch(places ->
+                                        net.afterStartOf(places, recurring).mayChange(places))
                 ? recurring
                 : net.recurring(recurring, new BitSet());
     }

@@ -379,6 +379,8 @@ final class ComparisonTest {
 
         check(old, PRESS.formatted("Stamp", "", moved), "--new-only").expect(3);
         check(old, PRESS.formatted("Stamp", "invariant one : a == 1", "instance n : Stamp"), "--new-only")
+                .expect(0);
+        check(old, PRESS.formatted("Stamp", "invariant one : a <= 1", "instance n : Stamp"), "--new-only")
                 .expect(3);
         assertThat(check(old, PRESS.formatted("Stamp", "", moved + "instance n : Stamp"), "--new-only")
                         .expect(3)

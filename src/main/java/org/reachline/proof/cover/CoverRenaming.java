@@ -1,6 +1,5 @@
 package org.reachline.proof.cover;
 
-import org.reachline.proof.cover.PathFormula.OnNoLoop;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +15,7 @@ import org.reachline.proof.cover.PathFormula.HasFairPath;
 import org.reachline.proof.cover.PathFormula.MovesOrEnds;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.OnNoLoop;
 import org.reachline.proof.cover.PathFormula.Settles;
 import org.reachline.proof.cover.PathFormula.Unknown;
 import org.reachline.proof.cover.PathFormula.WaitsEnd;

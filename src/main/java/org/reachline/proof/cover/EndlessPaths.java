@@ -65,8 +65,11 @@ final class EndlessPaths {
         EndlessPaths paths = new EndlessPaths(arena, new FairSignals(List.of(), List.of(), List.of()));
         arena.reached.stream().forEach(marking -> paths.addEdges(marking, edges));
         BitSet onLoops = new BitSet();
-        for (Set<Integer> part : paths.partsOf(arena.reached.stream().boxed().toList(), arena.reached::get, _ -> true)) {
-            if (paths.innerEdges(part).intStream().anyMatch(edge -> arena.graph.move(edge).has(signal))) {
+        for (Set<Integer> part :
+                paths.partsOf(arena.reached.stream().boxed().toList(), arena.reached::get, _ -> true)) {
+            if (paths.innerEdges(part)
+                    .intStream()
+                    .anyMatch(edge -> arena.graph.move(edge).has(signal))) {
                 part.forEach(onLoops::set);
             }
         }

@@ -1,6 +1,5 @@
 package org.reachline.proof.cover;
 
-import org.reachline.proof.cover.PathFormula.OnNoLoop;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -21,6 +20,7 @@ import org.reachline.proof.cover.PathFormula.HasFairPath;
 import org.reachline.proof.cover.PathFormula.MovesOrEnds;
 import org.reachline.proof.cover.PathFormula.MustReach;
 import org.reachline.proof.cover.PathFormula.Negation;
+import org.reachline.proof.cover.PathFormula.OnNoLoop;
 import org.reachline.proof.cover.PathFormula.Settles;
 import org.reachline.proof.cover.PathFormula.Unknown;
 import org.reachline.proof.cover.PathFormula.WaitsEnd;
@@ -83,10 +83,13 @@ final class PathJudge {
                         withRenamings(unavoidable),
                         withAllRenamingsOf(escape),
                         switching);
-            case OnNoLoop(int signal, int barred, int switches) -> arena.allBut(EndlessPaths.loopsWith(signal, arena, edge -> {
-                CoverSwitch change = graph.move(edge).change();
-                return change == null ? !graph.move(edge).has(barred) : change.marks().get(switches);
-            }));
+            case OnNoLoop(int signal, int barred, int switches) ->
+                arena.allBut(EndlessPaths.loopsWith(signal, arena, edge -> {
+                    CoverSwitch change = graph.move(edge).change();
+                    return change == null
+                            ? !graph.move(edge).has(barred)
+                            : change.marks().get(switches);
+                }));
             case Settles settles -> settling(settles);
             case WaitsEnd(WaitSides sides, FairSignals fairness) -> waitsEnd(sides, fairness);
         };
@@ -106,7 +109,8 @@ final class PathJudge {
                     FallsDue _,
                     HasEdge _,
                     CanReachAfter _,
-                    Settles _, OnNoLoop _,
+                    Settles _,
+                    OnNoLoop _,
                     MustReach _,
                     WaitsEnd _ -> arena.reached;
         };

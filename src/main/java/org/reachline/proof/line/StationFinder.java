@@ -57,7 +57,7 @@ final class StationFinder {
     }
 
     /** @param grouping whether to group the instances of a flat model */
- StationFinder(Model model, boolean grouping) {
+    StationFinder(Model model, boolean grouping) {
         model.configurations().forEach(net -> open(net.instances(), net));
         List<List<Instance>> tops = model.configurations().stream()
                 .map(net -> unopened(net.instances()).toList())

@@ -1,6 +1,5 @@
 package org.reachline.proof.line;
 
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -35,11 +35,15 @@ public final class StationLine {
     private final List<List<LineSwitch>> switchesBySource;
     private final BitSet entries = new BitSet();
 
-    public StationLine(Model model) { this(model, true); }
+    public StationLine(Model model) {
+        this(model, true);
+    }
 
     /** Returns the same line with each instance of a flat model by itself, if some of those are grouped in this one. */
     public Optional<StationLine> ungrouped() {
-        return stations.stream().anyMatch(station -> station.instances().size() > 1) ? Optional.of(new StationLine(model, false)) : Optional.empty();
+        return stations.stream().anyMatch(station -> station.instances().size() > 1)
+                ? Optional.of(new StationLine(model, false))
+                : Optional.empty();
     }
 
     private StationLine(Model model, boolean grouping) {

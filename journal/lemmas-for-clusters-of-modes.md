@@ -71,3 +71,4 @@ No lemma helps an explored task after an edit to a timer. I had replaced that kn
 
 That model also read the keys, the reuse of verdicts and the match of narrower windows, and found no wrong answer. Its `RandomLemmasTest` edits random models of several modes in chains: windows, guards, targets and urgency of switches, what they keep, `anytime`, the rules of firing and timing, and the first mode.
 Over 600 chains of up to ten revisions agreed with the interpreter, also on fair and local claims. So did 11 revisions of a line of 9e10 states with release 0.6.0, on a store that a cancelled check had used.
+Of three built-in mistakes, 200 such chains caught two: entries checked in one mode alone, and moves not checked. A verdict reused though its wait goes on outside was not caught within two minutes, so only its named test guards that.

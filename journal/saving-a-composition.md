@@ -49,6 +49,9 @@ A save now also holds, for each node that was being closed, the part of it that 
 
 What is left is still more than the rest of a calm count: the relations are built again, the diagrams are loaded, and no result is remembered. Lives of a fifth of these small counts do not end them, since those costs fill a life.
 
+With 4 GB the long line now finds all its states in the seventh life, after 315 processor seconds: 2.6 times the calm time, where the aim is 1.5. Its 308,428,504,469 states and its edges equal the calm run's.
+That is one run, and the edges were then counted in 30 s without a kill. They are not saved, so a line whose edges take longer than a life still never ends. It was not repeated on node processes.
+
 **It makes a save dearer.** The finished part of an open node is ragged, and can be twice as large as the set. The largest save of the long line has 47 MB for 17, and its copy took 8 s for 2 on an overloaded machine.
 The interval grows with that cost, so a calm count spends the same share on fewer saves. A hand-over takes longer. Parts that find no room are left out.
 

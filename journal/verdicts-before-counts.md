@@ -110,6 +110,12 @@ The price is that the proved claims are no longer compared with that count. Wher
 On 600 random models, one random claim got the verdict of the whole check, and no other claim got any (`CountFocusTest`). The gain was not timed on a plant.
 Two tests of `DecidingDriverTest` took the status `complete` as the sign that a count had run. They now look at how the open property was decided.
 
+A second model read this, and found three faults, none of which 700 random models showed:
+- **A false pass of `no_standstill`,** also in a count at its limit. If no search can tell whether a mode ever moves, the modes that switch to it stay in doubt, provided that it is entered.
+  A partial count took only the entries of the same answer for entered. It now takes all that are not ruled out.
+- A time lock that a focused count had met was left out, so it took a whole count to tell of it.
+- What a focused count had found was forgotten once a whole count followed. The model then did not count as faulty, and waited for that count without end.
+
 ## Bugs first, and only once
 
 A revision whose deciders have not been heard of after 2 s asks for a tenth of the first walks as a task of its own. It is short enough for the allocator to let it share a core.

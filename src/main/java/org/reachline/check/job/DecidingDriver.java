@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
+import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
 import org.reachline.check.Findings;
 import org.reachline.check.Job;
@@ -31,6 +34,8 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.OptionalWork;
@@ -97,6 +102,9 @@ final class DecidingDriver implements Job {
 
     /** What the count has ended with, if that does not end the job. */
     private @Nullable Result counted;
+
+    /** What a focused count has established, once a whole count has taken its place. */
+    private @Nullable PartialCount focused;
 
     private boolean decidersEnded;
     private boolean heardOfDeciders;
@@ -246,6 +254,7 @@ final class DecidingDriver implements Job {
             if (part.metNoLimit() && !outOfTime && decided().leavesQuestionsOpen()) {
                 // The board takes no failure without a trace, for one. A whole check words that itself, and finds the
                 // states stored.
+                focused = part;
                 counted = null;
                 count = null;
                 startCount(!decidersEnded || runningOutOfPatience);
@@ -255,6 +264,10 @@ final class DecidingDriver implements Job {
 
     private Optional<PartialCount> partial() {
         return counted == null ? Optional.empty() : requireNonNull(count).partial();
+    }
+
+    private Stream<PartialCount> allPartials() {
+        return Stream.concat(Stream.ofNullable(focused), partial().stream());
     }
 
     private void needDeciders() {
@@ -359,7 +372,7 @@ final class DecidingDriver implements Job {
     private boolean hasFinding() {
         return ((heardOfDeciders || heardOfWalks || counted != null)
                         && board.get().hasFinding())
-                || partial().filter(PartialCount::hasFinding).isPresent();
+                || allPartials().anyMatch(PartialCount::hasFinding);
     }
 
     private void proceedFrom(Result.Complete complete) {
@@ -487,12 +500,13 @@ final class DecidingDriver implements Job {
     }
 
     private DecidedResult decided() {
-        return new DecidedResult(
-                label,
-                board.get(),
-                partial().map(PartialCount::found).orElse(Map.of()),
-                partial().map(PartialCount::shares).orElse(Map.of()),
-                fromStore);
+        Map<Goal, Counterexample> found = new HashMap<>();
+        Map<Integer, Share> shares = new HashMap<>();
+        allPartials().forEach(part -> {
+            part.found().forEach(found::putIfAbsent);
+            shares.putAll(part.shares());
+        });
+        return new DecidedResult(label, board.get(), found, shares, fromStore);
     }
 
     private void finish(Result last) {

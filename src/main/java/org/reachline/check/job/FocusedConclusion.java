@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Witness;
 
 /**
  * Stands in for the {@link Conclusion} of a count with a {@link CountFocus}. It asks further questions only for the open claims about
@@ -47,10 +49,14 @@ final class FocusedConclusion {
 
     /** There are no {@link #nextQuestions}. */
     PartialCount result() {
+        List<Witness> found = Stream.concat(
+                        properties.findingsAmong(agenda.findings()).stream(),
+                        TimeLocks.witnessesIn(properties, answers).stream())
+                .toList();
         return new PartialCount(
                 agenda,
                 properties,
-                agenda.counterexamples(properties.findingsAmong(agenda.findings())),
+                agenda.counterexamples(found),
                 answers,
                 exchanged.verdicts(),
                 neverEntered,

@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.reachline.model.Model;
 import org.reachline.model.State;
@@ -101,11 +102,16 @@ final class PartCutter {
         Set<Integer> entered = cover.stream()
                 .flatMap(answer -> answer.part().entries().stream())
                 .collect(Collectors.toSet());
-        return cover.stream()
+        return withUnknownStandstills(cover, entered::contains);
+    }
+
+    /** Does the same for some of a model's answers, given a test of the entries that the others may have. */
+    Set<Integer> withUnknownStandstills(List<PartAnswer> answers, IntPredicate mayBeEntered) {
+        return answers.stream()
                 .filter(answer -> withoutStandstills.contains(answer.part().entries())
                         || groups.exitsFrom(answer.part().configurations()).stream()
                                 .map(groups::target)
-                                .anyMatch(entry -> undecided.contains(entry) && entered.contains(entry)))
+                                .anyMatch(entry -> undecided.contains(entry) && mayBeEntered.test(entry)))
                 .flatMap(answer -> answer.shares().entrySet().stream())
                 .filter(share -> share.getValue().states().signum() > 0)
                 .map(Map.Entry::getKey)

@@ -102,7 +102,7 @@ record PartialCount(
 
     private void passUnmetGoals(Board board, PartAnswer answer) {
         Set<Goal> met = answer.witnesses().stream().map(Witness::goal).collect(Collectors.toSet());
-        Set<Integer> unknownStandstills = agenda.cutter().withUnknownStandstills(List.of(answer));
+        Set<Integer> unknownStandstills = agenda.cutter().withUnknownStandstills(List.of(answer), agenda::mayBeEntered);
         for (Question question : board.questions().all()) {
             builtIn.goalOf(question)
                     .filter(goal -> answer.shares().containsKey(goal.configuration()) && !met.contains(goal))

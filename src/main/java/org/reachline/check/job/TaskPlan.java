@@ -121,6 +121,11 @@ final class TaskPlan {
                 possible.byGroup().get(group), confirmations.byGroup().get(group));
     }
 
+    /** Whether no answer so far rules out that the line is started at an entry. */
+    boolean mayBeEntered(int entry) {
+        return possible.byGroup().getOrDefault(groups.of(entry), Set.of()).contains(entry);
+    }
+
     private int groupOf(Set<Integer> entries) {
         return groups.of(entries.iterator().next());
     }

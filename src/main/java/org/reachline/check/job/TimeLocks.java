@@ -18,12 +18,7 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
     /** The answers cover the model's graph. */
     static TimeLocks in(Model model, BuiltInProperties properties, List<PartAnswer> answers) {
         return new TimeLocks(
-                answers.stream()
-                        .filter(PartAnswer::knowsTimeLocks)
-                        .flatMap(PartAnswer::timeLocks)
-                        .filter(witness ->
-                                properties.seeksTimeLock(witness.goal().configuration()))
-                        .toList(),
+                witnessesIn(properties, answers),
                 answers.stream()
                         .filter(answer -> !answer.knowsTimeLocks())
                         .flatMap(answer -> answer.shares().entrySet().stream())
@@ -35,5 +30,14 @@ record TimeLocks(List<Witness> witnesses, List<Integer> undecided) {
                         .sorted()
                         .distinct()
                         .toList());
+    }
+
+    /** Returns the time locks that some answers show, and that the model does not allow. */
+    static List<Witness> witnessesIn(BuiltInProperties properties, List<PartAnswer> answers) {
+        return answers.stream()
+                .filter(PartAnswer::knowsTimeLocks)
+                .flatMap(PartAnswer::timeLocks)
+                .filter(witness -> properties.seeksTimeLock(witness.goal().configuration()))
+                .toList();
     }
 }

@@ -12,5 +12,5 @@ package org.reachline.model.task;
  * @param comparison bears on what a result says of an old model
  */
 public record JudgingRules(int engines, int pnmlReader, int comparison) {
-    public static final JudgingRules CURRENT = new JudgingRules(5, 4, 7);
+    public static final JudgingRules CURRENT = new JudgingRules(6, 4, 7);
 }

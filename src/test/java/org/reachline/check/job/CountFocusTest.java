@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -113,22 +114,62 @@ class CountFocusTest {
         assertThat(Defects.drain()).hasSize(1);
     }
 
+    /** The line stands still once it has run, but no search can tell that Manual never moves. */
+    @Test
+    void aStandstillIsNotRuledOutBeforeAModeOfWhichNobodyKnowsWhetherItMoves() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Run { place a = 1, b  transition t : a[1, 2] -> b }
+                module Store { place room = 10000000, parts
+                  anytime transition load : room -> parts  transition ship : 10000001 * parts -> }
+                configuration Main { instance r : Run }
+                configuration Manual { instance s : Store }
+                initial Main
+                switch go : Main -> Manual when r.b
+                allow no_standstill in Manual
+                """));
+        ScriptedRunner runner = new ScriptedRunner(0, ExchangedClaimsTest::judged);
+        Board board = new Board(new ModelQuestions(parsed));
+
+        count(parsed, new CountFocus(List.of(), Set.of(0)), runner)
+                .partial()
+                .orElseThrow()
+                .postTo(board);
+
+        assertThat(board.open()).contains(new Question.NoStandstill(0)).doesNotContain(new Question.NoDeadlock(0));
+    }
+
+    @Test
+    void aTimeLockThatOnlyTheCountFindsIsAFinding() {
+        String text = LINE.formatted("instance relay : Relay")
+                + "module Relay { place shut = 1  transition buzz : shut[0, 0] -> shut }";
+        Result.Decided result = (Result.Decided)
+                checkLeavingOpen(text, 100_000, (_, question) -> question.equals(new Question.NoTimeLock(0)));
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.failedProperties()).singleElement().satisfies(failure -> {
+            assertThat(failure.name()).isEqualTo("no_time_lock");
+            assertThat(failure.counterexample()).isNotNull();
+        });
+    }
+
     private Result check(String property, long mostStates) {
         return checkWhole(LINE.formatted(property), mostStates);
     }
 
     /** The decider passes all but the property {@code left}. */
     private Result checkWhole(String text, long mostStates) {
+        return checkLeavingOpen(
+                text,
+                mostStates,
+                (questions, question) -> question instanceof Question.PropertyHolds(int index)
+                        && questions.properties().get(index).name().equals("left"));
+    }
+
+    private Result checkLeavingOpen(String text, long mostStates, BiPredicate<ModelQuestions, Question> left) {
         Decider allButOne = (board, _) -> {
             board.sawEntered(1);
             for (Question question : board.open()) {
-                if (board.questions().isRequired(question)
-                        && !(question instanceof Question.PropertyHolds(int index)
-                                && board.questions()
-                                        .properties()
-                                        .get(index)
-                                        .name()
-                                        .equals("left"))) {
+                if (board.questions().isRequired(question) && !left.test(board.questions(), question)) {
                     board.pass(question, new Ruling.Passed("by hand"));
                 }
             }

@@ -26,6 +26,7 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
+import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Source;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
@@ -413,6 +414,38 @@ class DecidingDriverTest {
 
         assertThat(ExitCode.of(again)).isEqualTo(ExitCode.FOUND);
         assertThat(again.undecidedNames()).isEqualTo(first.undecidedNames()).doesNotContain("Day.press.single");
+    }
+
+    /** Whether each transition fires in Night takes a whole count, which never ends here. */
+    @Test
+    void aFindingOfAFocusedCountStandsThoughTheWholeCountThatFollowsIsCutOff() {
+        String text = SOUND.replace("up + down == 1", "up == 1").replace("allow never_fires", """
+                deny never_fires  initial Day
+                module Lamp { place lit = 1  transition blink : lit[1, 2] -> lit }
+                configuration Night { instance lamp : Lamp }
+                switch dusk : Day -> Night when press.down
+                """);
+        Decider allButTheInvariant = (board, _) -> {
+            board.sawEntered(1);
+            board.open().stream()
+                    .filter(question -> !(question instanceof Question.InvariantHolds))
+                    .filter(board.questions()::isRequired)
+                    .forEach(question -> board.pass(question, new Ruling.Passed("by hand")));
+        };
+        ScriptedRunner counts = new ScriptedRunner(0, ExchangedClaimsTest::judged);
+        AtomicInteger tasks = new AtomicInteger();
+        TaskRunner onlyOneTask = (task, options) -> {
+            TaskRun run = counts.start(task, options);
+            counts.answerAll(_ -> tasks.incrementAndGet() == 1);
+            return run;
+        };
+
+        assertThat(startImpatiently(text, VERDICTS_ONLY, onlyOneTask, allButTheInvariant)
+                        .result())
+                .succeedsWithin(Duration.ofMinutes(1))
+                .satisfies(result -> assertThat(Findings.of(result))
+                        .extracting(Finding::name)
+                        .contains("Day.press.single"));
     }
 
     private static Decider passingTheInvariant() {

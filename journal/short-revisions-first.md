@@ -62,4 +62,4 @@ The earlier 5.2 s was the worst of 162 checks on a busy machine. Nothing was cha
 With the leader paused once in each 46 s, on a quiet machine, the slowest 1% of 2,093 checks took 12.4 s. **The aim of 4 s is missed.** A member answered 503 once it knew a new leader,
 and the script then waited 10 s for the paused member. `reachline check` took up to 6.3 s around the pause, and about 4 s afterwards while the paused member was the first of its list.
 Passing the call on to the new leader gained nothing by itself (12.6 s of 2,047 checks), since that leader serves only some tenths of a second after it is known. The member now asks it for up to a second.
-That was tried on one pause only. A call that arrives during the election itself still gets 503, and the election took 2 to 3 s.
+The slowest 1% of 2,085 checks then took 6.4 s. A call that arrives during the election itself still gets 503, about two in three pauses. The others wait 2 to 3 s for the election, and some then wait as long again for their work.

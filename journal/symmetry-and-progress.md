@@ -108,6 +108,9 @@ An edit that leaves every interface as it is costs half of a cold check: 3.7 to 
 
 ## Still open
 
+With `--verdicts-only` on eight quiet cores, one run each, the full junction was decided in 96 s, its last verdicts by a count. After 300 s the full packaging line had 170 of its 1,062
+verdicts open, and the full batch plant about 70 of 1,121.
+
 - A home state that needs lucky timing, as on the medium bottling line.
 - A question that needs a long buffer exactly beside four exact stations, as the packaging line's `no_event_lost` does.
 - Five reactors in 12 modes take minutes, since the proofs of one cluster's invariants run on one thread.

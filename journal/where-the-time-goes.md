@@ -2,6 +2,8 @@
 
 A model measured this on **one machine** of 32 AMD EPYC cores and 128 GiB, which ran nothing else. **400 machines are yet to be run.**
 
+These figures are from before [symmetry](symmetry-and-progress.md). With it, a night of seed 123 took 107 s, half of its revisions had ended after 41 s, and six ovens took 26 s.
+
 The night is 300 generated revisions of the factory line, with 3 ovens, 2 saws and 40 modes, in milliseconds. It is checked with `--verdicts-only` and an empty store.
 With seed 41, 209 of the 301 texts differ, and 25 revisions have a planted bug. All are submitted at once. The walks were tuned on two revisions of that seed, and the proofs on some more.
 

@@ -46,7 +46,7 @@ public interface Budget {
     }
 
     /** Takes the count so far, which must be copied during this call. There is none if the copy would be too large. */
-    default void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {}
+    default void saveCount(Supplier<Optional<SavedCount>> copy) {}
 
     /** Whether orders are tried before the work begins, which pays only on long tasks. No states are shown meanwhile. */
     default boolean seeksOrderFirst() {

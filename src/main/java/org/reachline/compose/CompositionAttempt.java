@@ -63,7 +63,7 @@ final class CompositionAttempt {
 
     /** {@code poll} is called about every millisecond, and may block or throw. */
     CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll) {
-        this(workshop, poll, CountSaver.NONE, CountSharing.ALONE);
+        this(workshop, poll, CountSaver.none(), CountSharing.ALONE);
     }
 
     CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll, CountSaver saver, CountSharing counts) {
@@ -186,7 +186,7 @@ final class CompositionAttempt {
             List<Share> shares = symbolic.modes.stream()
                     .map(mode -> Optional.ofNullable(unchanged.get(mode.index()))
                             .map(kept -> ConfigurationCounter.addingExits(1, kept, symbolic, mode, reachability))
-                            .orElseGet(() -> ConfigurationCounter.of(symbolic, mode, reachability)))
+                            .orElseGet(() -> saver.shareOf(mode, () -> ConfigurationCounter.of(symbolic, mode, reachability))))
                     .toList();
             ComposedWitnessSearch goals = new ComposedWitnessSearch(symbolic, reachability);
             Counted counted = new Counted(layouts, shares, goals);

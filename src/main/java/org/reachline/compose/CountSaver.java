@@ -1,24 +1,27 @@
 package org.reachline.compose;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.compose.diagram.PackedSets;
+import org.reachline.model.task.Share;
 
 /** Gives a {@link SavedCount} of one attempt to its {@link Budget}, whenever that asks for one and the diagrams allow it. */
 final class CountSaver {
-    /** That of a trial, whose progress nobody keeps. */
-    static final CountSaver NONE = new CountSaver(_ -> {}, 0, 0, false);
-
     private final Budget budget;
-    private final int layout;
+    private final Supplier<SavedCount.Order> order;
     private final long earlierWork;
+
+    /** The counts of the configurations that this attempt, or the one that it goes on from, has finished. */
+    private final Map<Integer, Share> shares = new TreeMap<>();
+
+    /** Whether the last save had all moments and all those counts, so that another would add nothing. */
     private boolean savedAll;
 
     /**
@@ -30,56 +33,68 @@ final class CountSaver {
         static Progress closed(int moments) {
             return new Progress(moments, List.of(moments));
         }
+
+        /** The reverse of {@link #sets}. */
+        static Progress of(int[] sets) {
+            return new Progress(sets[0], IntStream.of(sets).skip(1).boxed().toList());
+        }
+
+        int[] sets() {
+            return IntStream.concat(IntStream.of(moments), doneParts.stream().mapToInt(part -> part))
+                    .toArray();
+        }
     }
 
-    /** {@code savedAll} says that the attempt begins with a complete count. */
-    CountSaver(Budget budget, int layout, long earlierWork, boolean savedAll) {
+    /** {@code earlier} is what the attempt begins with. */
+    CountSaver(Budget budget, Supplier<SavedCount.Order> order, @Nullable SavedCount earlier) {
         this.budget = budget;
-        this.layout = layout;
-        this.earlierWork = earlierWork;
-        this.savedAll = savedAll;
+        this.order = order;
+        earlierWork = earlier == null ? 0 : earlier.work();
+        if (earlier != null) {
+            savedAll = earlier.complete();
+            shares.putAll(earlier.shares());
+        }
+    }
+
+    /** Returns one for a trial, whose progress nobody keeps. */
+    static CountSaver none() {
+        return new CountSaver(_ -> {}, () -> new SavedCount.Order(0, false), null);
     }
 
     boolean isDue() {
         return !savedAll && budget.wantsSavedCount();
     }
 
+    /** Returns a configuration's saved counts, or else counts it and keeps that for the next save. */
+    Share shareOf(SymbolicConfiguration mode, Supplier<Share> count) {
+        Share share = shares.get(mode.index());
+        if (share == null) {
+            share = count.get();
+            shares.put(mode.index(), share);
+            savedAll = false;
+        }
+        return share;
+    }
+
     /** It makes no nodes, so it may be called in the middle of another operation. */
     void save(SymbolicTask task, Function<SymbolicConfiguration, Progress> progress, boolean complete) {
         savedAll = complete;
-        long work = earlierWork + task.forest.meter.work();
-        Map<Integer, List<int[]>> levels = new TreeMap<>();
-        task.modes.forEach(mode -> levels.put(mode.index(), mode.placesByLevel()));
         budget.saveCount(() -> {
-            MomentCopier copier = new MomentCopier(task);
-            Map<SymbolicConfiguration, Supplier<MarkingDiagram>> copies = new LinkedHashMap<>();
-            task.modes.stream()
-                    .filter(mode -> progress.apply(mode).moments() != Forest.EMPTY)
-                    .forEach(mode -> copier.copy(mode, progress.apply(mode).moments())
-                            .ifPresent(copy -> copies.put(mode, copy)));
-            if (copier.isFull()) {
-                return Optional.empty();
+            MomentCopier copier = new MomentCopier(task.forest);
+            Map<Integer, List<int[]>> levels = new TreeMap<>();
+            Map<Integer, PackedSets> moments = new TreeMap<>();
+            for (SymbolicConfiguration mode : task.modes) {
+                levels.put(mode.index(), mode.placesByLevel());
+                Progress own = progress.apply(mode);
+                if (own.moments() != Forest.EMPTY) {
+                    copier.copy(mode, own.sets()).ifPresent(copy -> moments.put(mode.index(), copy));
+                }
+                if (copier.isFull()) {
+                    return Optional.empty();
+                }
             }
-            List<Supplier<SavedCount.Moments>> all = new ArrayList<>();
-            copies.forEach((mode, copy) -> all.add(withDoneParts(copier, mode, copy, progress.apply(mode))));
-            return Optional.of(() -> new SavedCount(
-                    layout,
-                    work,
-                    complete,
-                    levels,
-                    all.stream().map(Supplier::get).toList()));
+            long work = earlierWork + task.forest.meter.work();
+            return Optional.of(new SavedCount(order.get(), work, complete, levels, moments, Map.copyOf(shares)));
         });
-    }
-
-    /** The later parts are left out if there is no room for them. */
-    private static Supplier<SavedCount.Moments> withDoneParts(
-            MomentCopier copier, SymbolicConfiguration mode, Supplier<MarkingDiagram> moments, Progress progress) {
-        boolean closed = progress.equals(Progress.closed(progress.moments()));
-        List<Supplier<MarkingDiagram>> parts = progress.doneParts().stream()
-                .takeWhile(_ -> !closed && !copier.isFull())
-                .flatMap(part -> copier.copy(mode, part).stream())
-                .toList();
-        return () -> new SavedCount.Moments(
-                moments.get(), closed, parts.stream().map(Supplier::get).toList());
     }
 }

@@ -2,12 +2,11 @@ package org.reachline.compose;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.compose.diagram.PackedSets;
 import org.reachline.model.task.Share;
-import org.reachline.states.markings.MarkingDiagram;
 
 /**
- * One configuration's part of a {@link CountedCluster}. Each level of the diagrams lists its places twice: for their tokens, and then
- * for their clocks, in the task's longest unit of time.
+ * One configuration's part of a {@link CountedCluster}. Each of its diagrams is one set, from a {@link MomentCopier}.
  *
  * @param levels the places of each level, from the top down
  * @param share without the edges of the switches that leave the task
@@ -20,7 +19,7 @@ public record KeptStates(
         int configuration,
         List<int[]> levels,
         Share share,
-        MarkingDiagram entries,
-        MarkingDiagram moments,
-        @Nullable MarkingDiagram firstEntries,
-        @Nullable MarkingDiagram firstMoments) {}
+        PackedSets entries,
+        PackedSets moments,
+        @Nullable PackedSets firstEntries,
+        @Nullable PackedSets firstMoments) {}

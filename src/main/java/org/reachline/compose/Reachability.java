@@ -57,7 +57,7 @@ final class Reachability {
     private final ListMultimap<Integer, Forest.Root> doneParts = ArrayListMultimap.create();
 
     Reachability(SymbolicTask task) {
-        this(task, CountSaver.NONE);
+        this(task, CountSaver.none());
     }
 
     Reachability(SymbolicTask task, CountSaver saver) {
@@ -163,11 +163,6 @@ final class Reachability {
             @Override
             public boolean isDue() {
                 return saver.isDue() || ofHistory.isDue();
-            }
-
-            @Override
-            public void add(int set) {
-                add(set, List::of);
             }
 
             @Override
@@ -283,7 +278,7 @@ final class Reachability {
     private static void recount(SymbolicTask task, CountHistory history, Consumer<Reachability> search) {
         // A result that is remembered would skip the milestones on the way to it.
         task.forest.forgetResults();
-        Reachability again = new Reachability(task, history, CountSaver.NONE);
+        Reachability again = new Reachability(task, history, CountSaver.none());
         search.accept(again);
         Stream.of(again.entered, again.entries, again.moments, again.states, again.saved)
                 .flatMap(List::stream)
@@ -323,6 +318,9 @@ final class Reachability {
 
     /** Returns whether its moments grew. */
     private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
+        if (saver.isDue()) {
+            saver.save(task, this::soFar, false);
+        }
         boolean resumed = resume(mode);
         int arriving = news.stream()
                 .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
@@ -332,7 +330,7 @@ final class Reachability {
         if (forest.difference(arriving, known) == Forest.EMPTY) {
             return resumed;
         }
-        TimeSaturation.Milestones milestones = milestonesOf(mode);
+        TimeSaturation.Milestones milestones = history.milestonesOf(mode);
         if (milestones.isDue()) {
             milestones.add(forest.union(known, arriving));
         }

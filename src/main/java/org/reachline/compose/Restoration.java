@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.layout.KnownOrders;
 import org.reachline.compose.layout.LevelLayout;
@@ -100,7 +101,7 @@ final class Restoration {
             }
         }
         if (saved != null) {
-            saved.moments().forEach(moments -> load(task, reachability, moments, saved.complete()));
+            load(task, reachability, saved);
         }
     }
 
@@ -122,20 +123,17 @@ final class Restoration {
         return shares;
     }
 
-    private static void load(SymbolicTask task, Reachability reachability, SavedCount.Moments saved, boolean complete) {
-        SymbolicConfiguration mode = task.modes.get(saved.all().configuration());
-        int[] places = IntStream.range(0, mode.configuration().places().size()).toArray();
-        PackedSets.load(task.forest, mode, saved.all(), places).ifPresent(moments -> {
-            if (complete) {
-                reachability.restore(mode, moments);
-            } else if (saved.closed()) {
-                reachability.beginWith(mode, CountSaver.Progress.closed(moments));
-            } else {
-                List<Integer> doneParts = saved.doneParts().stream()
-                        .map(part ->
-                                PackedSets.load(task.forest, mode, part, places).orElseThrow())
-                        .toList();
-                reachability.beginWith(mode, new CountSaver.Progress(moments, doneParts));
+    private static void load(SymbolicTask task, Reachability reachability, SavedCount saved) {
+        saved.moments().forEach((index, packed) -> {
+            SymbolicConfiguration mode = task.modes.get(index);
+            List<int[]> levels = requireNonNull(saved.levels().get(index));
+            if (MomentCopier.fit(levels, mode)) {
+                CountSaver.Progress earlier = CountSaver.Progress.of(MomentCopier.load(task.forest, mode, packed, levels));
+                if (saved.complete()) {
+                    reachability.restore(mode, earlier.moments());
+                } else {
+                    reachability.beginWith(mode, earlier);
+                }
             }
         });
     }

@@ -2,31 +2,31 @@ package org.reachline.compose;
 
 import java.util.List;
 import java.util.Map;
-import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.compose.diagram.PackedSets;
+import org.reachline.model.task.Share;
 
 /**
  * The moments that a composition has found so far, from which another of the same task can go on. All of them are reachable, so a count
  * that starts from them ends with the same sets.
  *
- * @param layout the number of its {@link org.reachline.compose.layout.TaskLayouts layout}
  * @param work what it has taken, in the unit of a {@link org.reachline.compose.diagram.Meter}
  * @param complete whether those are all moments
  * @param levels for each configuration, the places of each level from the top down
- * @param moments of each configuration that has any
+ * @param moments for each configuration that has any: those, and then their {@link CountSaver.Progress#doneParts}
+ * @param shares the counts of the configurations whose states and edges are counted
  */
 public record SavedCount(
-        int layout, long work, boolean complete, Map<Integer, List<int[]>> levels, List<Moments> moments) {
+        Order order,
+        long work,
+        boolean complete,
+        Map<Integer, List<int[]>> levels,
+        Map<Integer, PackedSets> moments,
+        Map<Integer, Share> shares) {
     /**
-     * Those of one configuration, in the form of {@link KeptStates}.
+     * The order of its levels.
      *
-     * @param closed whether its steps and ticks lead to no others
-     * @param doneParts if they were being closed, how far that had got: see {@link org.reachline.compose.diagram.TimeSaturation#resume}
+     * @param layout the number of its {@link org.reachline.compose.layout.TaskLayouts layout}
+     * @param awaitsKnockout whether that has still to meet the others in a first {@link Knockout}
      */
-    public record Moments(MarkingDiagram all, boolean closed, List<MarkingDiagram> doneParts) {}
-
-    /** A count that has been copied out of its forest, and is not yet compressed. Any thread may finish it. */
-    @FunctionalInterface
-    public interface Draft {
-        SavedCount finish();
-    }
+    public record Order(int layout, boolean awaitsKnockout) {}
 }

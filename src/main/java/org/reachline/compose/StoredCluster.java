@@ -16,18 +16,21 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.PackedSets;
 import org.reachline.model.task.Share;
-import org.reachline.states.markings.MarkingDiagram;
 
 /** A {@link CountedCluster} in one attempt's forest. It loads each diagram when that is first needed, and holds it until it is closed. */
 final class StoredCluster implements AutoCloseable {
     private final SymbolicTask task;
     private final CountedCluster.Known known;
 
+    /** See {@link #levelsOf}. */
+    private final Map<Integer, List<int[]>> levels;
+
     /** For each of the task's configurations in the cluster, its position in {@link #known}. */
     private final Map<Integer, Integer> positions = new HashMap<>();
 
-    private final IdentityHashMap<MarkingDiagram, Forest.Root> loaded = new IdentityHashMap<>();
+    private final IdentityHashMap<PackedSets, Forest.Root> loaded = new IdentityHashMap<>();
 
     private final Supplier<Boolean> keepsAllMoves = Suppliers.memoize(this::testMoves);
     private boolean refuted;
@@ -47,6 +50,7 @@ final class StoredCluster implements AutoCloseable {
     StoredCluster(SymbolicTask task, CountedCluster.Known known) {
         this.task = task;
         this.known = known;
+        levels = levelsOf(known);
         known.matches().forEach(match -> positions.put(match.configuration(), positions.size()));
     }
 
@@ -68,11 +72,10 @@ final class StoredCluster implements AutoCloseable {
 
     /** Whether it is this very cluster, on the levels that the task has now. Nothing else may be asked of one that is not. */
     boolean fits(List<SymbolicConfiguration> cluster) {
-        Map<Integer, List<int[]>> levels = levelsOf(known);
         return levels.size() == cluster.size()
                 && cluster.stream()
                         .allMatch(mode ->
-                                levels.containsKey(mode.index()) && PackedSets.fit(levels.get(mode.index()), mode));
+                                levels.containsKey(mode.index()) && MomentCopier.fit(levels.get(mode.index()), mode));
     }
 
     /** Returns the lemma with all entries, and then the first one. */
@@ -119,7 +122,7 @@ final class StoredCluster implements AutoCloseable {
         loaded.clear();
     }
 
-    private Lemma lemma(Function<KeptStates, MarkingDiagram> entries, Function<KeptStates, MarkingDiagram> moments) {
+    private Lemma lemma(Function<KeptStates, PackedSets> entries, Function<KeptStates, PackedSets> moments) {
         return new Lemma(
                 mode -> set(mode, entries),
                 mode -> set(mode, moments),
@@ -141,13 +144,12 @@ final class StoredCluster implements AutoCloseable {
         return kept;
     }
 
-    private int set(SymbolicConfiguration mode, Function<KeptStates, MarkingDiagram> part) {
+    private int set(SymbolicConfiguration mode, Function<KeptStates, PackedSets> part) {
         int position = requireNonNull(positions.get(mode.index()));
-        int[] places = known.matches().get(position).places();
         return loaded.computeIfAbsent(
                         part.apply(known.counted().configurations().get(position)),
-                        diagram -> task.forest.hold(PackedSets.load(task.forest, mode, diagram, places)
-                                .orElseThrow()))
+                        diagram -> task.forest.hold(
+ MomentCopier.load(task.forest, mode, diagram, requireNonNull(levels.get(mode.index())))[0]))
                 .get();
     }
 }

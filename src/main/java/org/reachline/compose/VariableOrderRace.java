@@ -69,6 +69,7 @@ final class VariableOrderRace {
     private long nextKnockout;
     private long nextRaceAfresh;
     private long statesKnown;
+    private boolean awaitsKnockout = true;
     private boolean hasCounts;
     private boolean polling;
     private boolean begun;
@@ -93,7 +94,6 @@ final class VariableOrderRace {
     VariableOrderRace(Task task, Workshop workshop, Budget budget, CountSharing counts) {
         this.counts = counts;
         known = counts.known();
-
         scale = TimeScale.of(task.model());
         this.task = ConstantTests.decided(scale.shrink(task));
         this.workshop = workshop;
@@ -114,18 +114,18 @@ final class VariableOrderRace {
                 nextChallenge, LongMath.saturatedMultiply(workshop.tuning().challengeWork(), KNOCKOUT_LATER));
     }
 
-    /** Its layout has won the trials that were due until then, so those are not repeated. */
+    /** Its layout has won the trials that were due until then, so those are not repeated. A first knockout is still held. */
     private void goOnFrom(SavedCount count) {
         saved = count;
         known = List.of();
-        favourite = count.layout();
+        favourite = count.order().layout();
+        awaitsKnockout = count.order().awaitsKnockout();
         begun = true;
         nextChallenge = Math.max(nextChallenge, LongMath.saturatedMultiply(count.work(), COMPONENTS_INTERVAL_GROWTH));
-        nextKnockout = Math.max(nextKnockout, nextChallenge);
+        nextKnockout = awaitsKnockout ? nextKnockout - count.work() : Math.max(nextKnockout, nextChallenge);
     }
 
     Composition run() {
-
         budget.poll(0);
         Composition won = null;
         while (won == null) {
@@ -167,8 +167,7 @@ final class VariableOrderRace {
      */
     private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
         Restoration restoration = newRestoration();
-        CountSaver saver =
-                new CountSaver(budget, favourite, saved == null ? 0 : saved.work(), saved != null && saved.complete());
+        CountSaver saver = new CountSaver(budget, () -> new SavedCount.Order(favourite, awaitsKnockout), saved);
         CompositionAttempt attempt =
                 new CompositionAttempt(workshop, own -> pollFavourite(own, restoration), saver, counts);
         try {
@@ -356,6 +355,7 @@ final class VariableOrderRace {
             if (withHub != favourite) {
                 // Other layouts often lead this one early and lose in the end, so it meets no knockout.
                 nextKnockout = Long.MAX_VALUE;
+                awaitsKnockout = false;
                 return withHub;
             }
             if (first && favourite != TaskLayouts.SLOWEST_FIRST && slowestFirstLeads(attempt)) {
@@ -368,7 +368,7 @@ final class VariableOrderRace {
             // The right way up may show few states until just before its end, which a knockout would miss.
             challenge(new Standings.Trial(favourite == 1 ? 0 : 1, trial));
         }
-        return work >= nextKnockout ? knockOut(work) : favourite;
+        return work >= nextKnockout ? knockOut(work + (saved == null ? 0 : saved.work())) : favourite;
     }
 
     /**
@@ -406,6 +406,7 @@ final class VariableOrderRace {
     }
 
     private int knockOut(long work) {
+        awaitsKnockout = false;
         nextKnockout = LongMath.saturatedMultiply(work, COMPONENTS_INTERVAL_GROWTH);
         List<Integer> challengers =
                 layoutsFrom(0).filter(layout -> layout != favourite).toList();
@@ -436,7 +437,7 @@ final class VariableOrderRace {
                         throw new Dismissed();
                     }
                 },
-                CountSaver.NONE,
+                CountSaver.none(),
                 counts);
         return tried(() -> challenger.run(
                 task,

@@ -37,7 +37,7 @@ final class InheritedOrderTest {
         composer.compose(yesterday, _ -> {}, new CountSharing() {
             @Override
             public void counted(Supplier<CountCopy> copy) {
-                copy.get().clusters().forEach(cluster -> counted.add(cluster.get()));
+                counted.addAll(copy.get().clusters());
             }
         });
         CountedCluster setup = counted.getFirst();

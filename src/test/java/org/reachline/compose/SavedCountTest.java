@@ -64,9 +64,9 @@ class SavedCountTest {
         }
 
         @Override
-        public void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {
+        public void saveCount(Supplier<Optional<SavedCount>> copy) {
             chances = 0;
-            counts.add(Cbor.read(Cbor.write(copy.get().orElseThrow().finish()), SavedCount.class));
+            counts.add(Cbor.read(Cbor.write(copy.get().orElseThrow()), SavedCount.class));
         }
     }
 
@@ -136,8 +136,8 @@ class SavedCountTest {
                     return Composer.hasAnytimeWithDeadline(task.model())
                             ? 0
                             : savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
-                                    .flatMap(count -> count.moments().stream())
-                                    .filter(moments -> moments.doneParts().size() > 1)
+                                    .flatMap(count -> count.moments().values().stream())
+                                    .filter(moments -> moments.roots().length > 2)
                                     .count();
                 })
                 .sum();
@@ -154,7 +154,7 @@ class SavedCountTest {
             int chances = saves.size() < kills ? dice.between(1, 12) : Integer.MAX_VALUE;
             Saving life = new Saving(saves.reversed().stream().findFirst(), chances) {
                 @Override
-                public void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {
+                public void saveCount(Supplier<Optional<SavedCount>> copy) {
                     super.saveCount(copy);
                     if (!counts.getLast().complete()) {
                         throw new CancellationException();

@@ -143,7 +143,7 @@ final class ComposingBudget implements Budget {
     }
 
     @Override
-    public void saveCount(Supplier<Optional<SavedCount.Draft>> copy) {
+    public void saveCount(Supplier<Optional<SavedCount>> copy) {
         checkpoints.save(copy, workedMillis);
     }
 

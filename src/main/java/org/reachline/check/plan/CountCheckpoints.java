@@ -1,6 +1,7 @@
 package org.reachline.check.plan;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,16 +23,25 @@ final class CountCheckpoints {
 
     private static final int COMPOSING_PER_SAVING = 15;
 
-    /** A composition that has lost one node is likely to lose the next. */
-    private static final int COMPOSING_PER_SAVING_AFTER_LOSS = 4;
+    /**
+     * A composition that has lost one node is likely to lose the next. With a loss each minute, saves of half a second do least harm about
+     * every 5 to 8 s: see {@code journal/saving-a-composition.md}.
+     */
+    private static final int COMPOSING_PER_SAVING_AFTER_LOSS = 8;
+
+    private static final long LEAST_MILLIS_AFTER_LOSS = 5_000;
 
     private final Consumer<SavedCount> store;
     private final Executor background;
     private final int composingPerSaving;
+    private final long leastMillis;
     private Optional<SavedCount> earlier;
     private boolean saves = true;
     private boolean due;
-    private long dueMillis = LEAST_MILLIS;
+    private long dueMillis;
+
+    /** The save that is on its way to the store. The next waits for it, so that a slow store neither fills the memory nor gets them out of order. */
+    private CompletableFuture<Void> storing = CompletableFuture.completedFuture(null);
 
     /** When it must end at the latest, once it has been told to hand over. */
     private long endMillis = Long.MAX_VALUE;
@@ -42,6 +52,8 @@ final class CountCheckpoints {
         this.store = store;
         this.background = background;
         composingPerSaving = earlier.isPresent() ? COMPOSING_PER_SAVING_AFTER_LOSS : COMPOSING_PER_SAVING;
+        leastMillis = earlier.isPresent() ? LEAST_MILLIS_AFTER_LOSS : LEAST_MILLIS;
+        dueMillis = leastMillis;
     }
 
     /** Returns one that keeps nothing. */
@@ -71,10 +83,10 @@ final class CountCheckpoints {
         if (nowMillis >= endMillis) {
             throw new InterruptedAttemptException("suspended");
         }
-        due = saves && nowMillis >= dueMillis;
+        due = saves && nowMillis >= dueMillis && (storing.isDone() || endMillis != Long.MAX_VALUE);
     }
 
-    void save(Supplier<Optional<SavedCount.Draft>> copy, LongSupplier clockMillis) {
+    void save(Supplier<Optional<SavedCount>> copy, LongSupplier clockMillis) {
         boolean last = endMillis != Long.MAX_VALUE;
         long startMillis = clockMillis.getAsLong();
         // The copy polls too.
@@ -83,13 +95,13 @@ final class CountCheckpoints {
         endMillis = last ? Long.MAX_VALUE - 1 : endMillis;
         Executor thread = last ? Runnable::run : background;
         copy.get()
-                .ifPresent(count -> thread.execute(
-                        () -> OptionalWork.run("saving a composition", () -> store.accept(count.finish()))));
+                .ifPresent(count -> storing = CompletableFuture.runAsync(
+                        () -> OptionalWork.run("saving a composition", () -> store.accept(count)), thread));
         long nowMillis = clockMillis.getAsLong();
         if (last) {
             endMillis = nowMillis;
         } else if (endMillis == Long.MAX_VALUE) {
-            dueMillis = nowMillis + Math.max(LEAST_MILLIS, composingPerSaving * (nowMillis - startMillis));
+            dueMillis = nowMillis + Math.max(leastMillis, composingPerSaving * (nowMillis - startMillis));
         }
     }
 }

@@ -172,8 +172,7 @@ final class SharedCount implements CountSharing {
     private void publish(CountCopy count) {
         Map<List<Integer>, StoredLemmas> byConfigurations =
                 Maps.uniqueIndex(clusters.get(), stored -> stored.key.configurations());
-        for (Supplier<CountedCluster> copy : count.clusters()) {
-            CountedCluster counted = copy.get();
+        for (CountedCluster counted : count.clusters()) {
             Optional.ofNullable(
                             byConfigurations.get(Lists.transform(counted.configurations(), KeptStates::configuration)))
                     .ifPresent(stored -> stored.add(counted));

@@ -35,11 +35,11 @@ final class StoredResults implements AutoCloseable {
     private static final byte[] GRAPH = "graph 5 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COMPOSED = "composed 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] LEMMAS = "lemmas 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] LEMMAS = "lemmas 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] LISTING = "listing 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COUNTED = "counted 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] ORDER = "order 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] COUNT = "count 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] COUNT = "count 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private static final int PIECE_BYTES = 4 << 20;

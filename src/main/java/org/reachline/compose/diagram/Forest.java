@@ -189,6 +189,14 @@ public final class Forest {
         }
     }
 
+    /** Returns how many more bytes could be allocated now. If that is little beside the diagrams, it first frees its empty pages. */
+    public long room() {
+        if (meter.headroom() < 2 * nodes.usedBytes()) {
+            nodes.freeEmptyPages();
+        }
+        return meter.headroom();
+    }
+
     public void forgetResults() {
         cache.clear();
     }

@@ -126,6 +126,10 @@ final class Nodes {
         pages.shrinkTo((long) used * room);
     }
 
+    void freeEmptyPages() {
+        pages.shrinkTo(used);
+    }
+
     long usedBytes() {
         return (long) Long.BYTES * used + 2L * Long.BYTES * index.count();
     }

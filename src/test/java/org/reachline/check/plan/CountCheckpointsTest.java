@@ -12,7 +12,7 @@ import org.reachline.compose.SavedCount;
 import org.reachline.explore.InterruptedAttemptException;
 
 class CountCheckpointsTest {
-    private static final SavedCount COUNT = new SavedCount(0, 1, false, Map.of(), List.of());
+    private static final SavedCount COUNT = new SavedCount(new SavedCount.Order(0, false), 1, false, Map.of(), Map.of(), Map.of());
 
     private final List<SavedCount> stored = new ArrayList<>();
     private final List<Runnable> background = new ArrayList<>();
@@ -26,9 +26,10 @@ class CountCheckpointsTest {
         assertThat(checkpoints.isDue()).isTrue();
 
         checkpoints.save(
-                () -> Optional.of(() -> COUNT), List.of(15_000L, 17_000L).iterator()::next);
+                () -> Optional.of(COUNT), List.of(15_000L, 17_000L).iterator()::next);
 
         assertThat(background).hasSize(1);
+        background.getFirst().run();
         checkpoints.poll(46_000, false);
         assertThat(checkpoints.isDue()).isFalse();
         checkpoints.poll(47_000, false);
@@ -39,10 +40,22 @@ class CountCheckpointsTest {
     void aCompositionThatHasLostANodeSpendsMoreOnSaving() {
         CountCheckpoints resumed = new CountCheckpoints(Optional.of(COUNT), stored::add, background::add);
 
-        resumed.save(() -> Optional.of(() -> COUNT), List.of(15_000L, 18_000L).iterator()::next);
+        resumed.save(() -> Optional.of(COUNT), List.of(5_000L, 6_000L).iterator()::next);
+        background.getFirst().run();
 
-        resumed.poll(33_000, false);
+        resumed.poll(14_000, false);
         assertThat(resumed.isDue()).isTrue();
+    }
+
+    @Test
+    void noCountIsCopiedWhileTheLastIsOnItsWayToTheStore() {
+        checkpoints.save(() -> Optional.of(COUNT), () -> 15_000);
+
+        checkpoints.poll(100_000, false);
+        assertThat(checkpoints.isDue()).isFalse();
+        background.getFirst().run();
+        checkpoints.poll(100_001, false);
+        assertThat(checkpoints.isDue()).isTrue();
     }
 
     @Test
@@ -53,7 +66,7 @@ class CountCheckpointsTest {
         checkpoints.save(
                 () -> {
                     checkpoints.poll(12_000, true);
-                    return Optional.of(() -> COUNT);
+                    return Optional.of(COUNT);
                 },
                 () -> 12_000);
 

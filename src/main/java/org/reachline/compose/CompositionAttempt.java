@@ -186,7 +186,8 @@ final class CompositionAttempt {
             List<Share> shares = symbolic.modes.stream()
                     .map(mode -> Optional.ofNullable(unchanged.get(mode.index()))
                             .map(kept -> ConfigurationCounter.addingExits(1, kept, symbolic, mode, reachability))
-                            .orElseGet(() -> saver.shareOf(mode, () -> ConfigurationCounter.of(symbolic, mode, reachability))))
+                            .orElseGet(() ->
+                                    saver.shareOf(mode, () -> ConfigurationCounter.of(symbolic, mode, reachability))))
                     .toList();
             ComposedWitnessSearch goals = new ComposedWitnessSearch(symbolic, reachability);
             Counted counted = new Counted(layouts, shares, goals);

@@ -128,7 +128,8 @@ final class Restoration {
             SymbolicConfiguration mode = task.modes.get(index);
             List<int[]> levels = requireNonNull(saved.levels().get(index));
             if (MomentCopier.fit(levels, mode)) {
-                CountSaver.Progress earlier = CountSaver.Progress.of(MomentCopier.load(task.forest, mode, packed, levels));
+                CountSaver.Progress earlier =
+                        CountSaver.Progress.of(MomentCopier.load(task.forest, mode, packed, levels));
                 if (saved.complete()) {
                     reachability.restore(mode, earlier.moments());
                 } else {

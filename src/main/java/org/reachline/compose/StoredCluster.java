@@ -149,7 +149,8 @@ final class StoredCluster implements AutoCloseable {
         return loaded.computeIfAbsent(
                         part.apply(known.counted().configurations().get(position)),
                         diagram -> task.forest.hold(
- MomentCopier.load(task.forest, mode, diagram, requireNonNull(levels.get(mode.index())))[0]))
+                                MomentCopier.load(task.forest, mode, diagram, requireNonNull(levels.get(mode.index())))[
+                                        0]))
                 .get();
     }
 }

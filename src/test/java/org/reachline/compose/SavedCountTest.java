@@ -2,8 +2,11 @@ package org.reachline.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
@@ -13,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.compose.layout.Grain;
 import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
@@ -122,6 +126,34 @@ class SavedCountTest {
         assertThat(late.complete()).isFalse();
         assertThat(second.counts.getLast().work() - late.work())
                 .isLessThan(first.counts.getLast().work() * 3 / 4);
+    }
+
+    @Test
+    void theEdgesOfAConfigurationAreNotCountedAgain() {
+        Task task = Task.of(Models.parse(LineText.alone(Family.TRANSFER.design("Line", 1e6, 2))));
+        Saving first = new Saving(Optional.empty(), Integer.MAX_VALUE);
+        composer.compose(task, first);
+        SavedCount last = first.counts.getLast();
+        Map<Integer, Share> marked = Maps.transformValues(
+                last.shares(),
+                share -> new Share(share.states(), BigInteger.TEN, share.neverFired(), share.switchOnly()));
+        SavedCount altered = new SavedCount(last.order(), last.work(), true, last.levels(), last.moments(), marked);
+
+        assertThat(composer.compose(task, new Saving(Optional.of(altered), 1))
+                        .outcome()
+                        .shares())
+                .extracting(Share::edges)
+                .containsOnly(BigInteger.TEN);
+    }
+
+    @Test
+    void aCountIsSavedThoughItsDiagramsTakeMuchOfTheMemory() {
+        Task task = Task.of(Models.parse(LineText.alone(Family.TRANSFER.design("Line", 1e8, 2))));
+        Saving saving = new Saving(Optional.empty(), Integer.MAX_VALUE);
+
+        new Composer(Store.NONE, new MemoryPool(64 << 20)).compose(task, saving);
+
+        assertThat(saving.counts.getLast().complete()).isTrue();
     }
 
     @Test

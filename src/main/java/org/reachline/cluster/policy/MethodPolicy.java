@@ -14,8 +14,9 @@ import org.reachline.check.plan.Forecast;
  *
  * @param timed whether the task has clocks, so that a search handles many states at a time
  * @param hasClaims whether there is more to do than count
+ * @param maxStates the search ends without an answer beyond so many states, and a composition shows no more
  */
-record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecast) {
+record MethodPolicy(boolean timed, boolean hasClaims, long maxStates, Optional<Forecast> forecast) {
     /** Within this, composition answers most small tasks. */
     private static final long QUICK_MILLIS = 400;
 
@@ -107,6 +108,10 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     /** A slower start than this part of the typical speed is put down to cold code. */
     private static final double SLOWEST_START = 0.05;
+
+    MethodPolicy with(Optional<Forecast> other) {
+        return new MethodPolicy(timed, hasClaims, maxStates, other);
+    }
 
     /** Returns the search's time at which the first composition starts. */
     private long startMillis() {
@@ -239,9 +244,10 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
                 searchLacksRoom ? lastChance : 0);
     }
 
-    /** A composition that has long found no more states promises nothing, unless there are no more to find. */
-    private static boolean hasStalled(CompositionStanding composed) {
+    /** A composition that has long found no more states promises nothing, unless there are no more to find, or to show. */
+    private boolean hasStalled(CompositionStanding composed) {
         return !composed.allKnown()
+                && composed.states() < maxStates
                 && composed.millis() - composed.grownAtMillis()
                         > Math.max(LEAST_STALL_MILLIS, STALL_FACTOR * composed.grownAtMillis());
     }

@@ -73,14 +73,15 @@ public final class MethodRace {
         ROOM_FOR_ONE
     }
 
-    public MethodRace(RaceTerms terms) {
+    /** {@code maxStates} is the limit of the search. */
+    public MethodRace(RaceTerms terms, long maxStates) {
         claims = terms.claims();
-        policy = new MethodPolicy(terms.timed(), claims > 0, Optional.ofNullable(terms.forecast()));
+        policy = new MethodPolicy(terms.timed(), claims > 0, maxStates, Optional.ofNullable(terms.forecast()));
     }
 
     /** Takes a forecast that has come since the race began. */
     public void expect(Forecast similar) {
-        policy = new MethodPolicy(policy.timed(), policy.hasClaims(), Optional.of(similar));
+        policy = policy.with(Optional.of(similar));
     }
 
     /**
@@ -97,8 +98,7 @@ public final class MethodRace {
         searchPhase = searched.phase();
         search.observe(searched, searchCores, passedMillis);
         if (search.silentMillis() >= MOST_SILENT_MILLIS_ALONE) {
-            policy = new MethodPolicy(
-                    policy.timed(), policy.hasClaims(), policy.forecast().filter(Forecast::composed));
+            policy = policy.with(policy.forecast().filter(Forecast::composed));
         }
         seeksOrder = composing ? seeksOrder : policy.seeksOrder(search.oneCoreMillis());
         composed = composed.after(composition.orElse(Progress.NONE), seeksOrder);

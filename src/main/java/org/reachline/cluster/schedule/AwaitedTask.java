@@ -77,7 +77,9 @@ final class AwaitedTask {
         this.spec = spec;
         terms = spec.race();
         reviewedAtMillis = nowMillis;
-        race = spec.race() == null ? null : new MethodRace(spec.race());
+        race = spec.race() == null
+                ? null
+                : new MethodRace(spec.race(), spec.options().maxStates());
     }
 
     String name() {

@@ -96,8 +96,7 @@ public final class DiagramPacker {
         }
 
         PackedSets.Level finish(int level, Meanings meanings) {
-            NumberWriter out =
-                    new NumberWriter().writeList(occurring.stream().toArray());
+            NumberWriter out = new NumberWriter().writeList(occurring.stream().toArray());
             occurring.stream().forEach(value -> meanings.write(level, value, out));
             out.writeBytes(widths.toBytes()).writeBytes(values.toBytes()).writeBytes(children.toBytes());
             return new PackedSets.Level(nodes, out.length(), Zstd.compress(out.toBytes(), COMPRESSION_LEVEL));

@@ -12,7 +12,8 @@ import org.reachline.compose.SavedCount;
 import org.reachline.explore.InterruptedAttemptException;
 
 class CountCheckpointsTest {
-    private static final SavedCount COUNT = new SavedCount(new SavedCount.Order(0, false), 1, false, Map.of(), Map.of(), Map.of());
+    private static final SavedCount COUNT =
+            new SavedCount(new SavedCount.Order(0, false), 1, false, Map.of(), Map.of(), Map.of());
 
     private final List<SavedCount> stored = new ArrayList<>();
     private final List<Runnable> background = new ArrayList<>();
@@ -25,8 +26,7 @@ class CountCheckpointsTest {
         checkpoints.poll(15_000, false);
         assertThat(checkpoints.isDue()).isTrue();
 
-        checkpoints.save(
-                () -> Optional.of(COUNT), List.of(15_000L, 17_000L).iterator()::next);
+        checkpoints.save(() -> Optional.of(COUNT), List.of(15_000L, 17_000L).iterator()::next);
 
         assertThat(background).hasSize(1);
         background.getFirst().run();

@@ -33,7 +33,7 @@ final class MethodRaceTest {
 
         /** Returns the processor time of both methods until one has answered, if no core is idle. */
         long cost(Forecast forecast) {
-            MethodRace race = new MethodRace(new RaceTerms(true, searchFactor > 1 ? 1 : 0, forecast));
+            MethodRace race = new MethodRace(new RaceTerms(true, searchFactor > 1 ? 1 : 0, forecast), Long.MAX_VALUE);
             long composed = 0;
             long searched = 0;
             long cost = 0;
@@ -100,7 +100,7 @@ final class MethodRaceTest {
 
     @Test
     void aCompositionThatShowedNothingInAColdProcessSoonHasAnotherTrial() {
-        MethodRace race = new MethodRace(new RaceTerms(true, 1, null));
+        MethodRace race = new MethodRace(new RaceTerms(true, 1, null), Long.MAX_VALUE);
         race.decide(Set.of(), 0);
         race.observe(Progress.NONE, 0, composition(800, 0, false), 0, 800);
         race.observe(Progress.NONE, 0, composition(1_250, 25, false), 0, 450);
@@ -204,7 +204,7 @@ final class MethodRaceTest {
     @ParameterizedTest
     @CsvSource({"false, 1500, DUE", "false, 2500, NONE", "true, 1500, NONE"})
     void onlyAPlainNetIsComposedForAWhileThoughItShowsFewStates(boolean timed, long millis, Entitlement expected) {
-        MethodRace race = new MethodRace(new RaceTerms(timed, 0, null));
+        MethodRace race = new MethodRace(new RaceTerms(timed, 0, null), Long.MAX_VALUE);
 
         race.observe(search(1_000, 10_000_000), 1, composition(millis, 25_000, false), 0, 0);
 
@@ -272,7 +272,7 @@ final class MethodRaceTest {
         "12000, false, 0, 3"
     })
     void furtherCompositionsHelpWithALongCountAndWithProperties(long millis, boolean judging, int claims, int helpers) {
-        MethodRace race = new MethodRace(new RaceTerms(true, claims, new Forecast(true, 50_000, 1)));
+        MethodRace race = new MethodRace(new RaceTerms(true, claims, new Forecast(true, 50_000, 1)), Long.MAX_VALUE);
         Optional<Progress> first = composition(millis, 100_000_000_000L, judging)
                 .map(progress -> progress.withJudging(judging ? new ClaimAtHand(1, claims, null) : null));
         race.observe(search(0, 0), 0, first, 8, millis);
@@ -282,9 +282,21 @@ final class MethodRaceTest {
                 .hasSize(helpers);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100000000000, IDLE_CORES", "200000000000, DUE"})
+    void aCompositionThatShowsAsManyStatesAsTheSearchMayHaveHasNotStalled(long maxStates, Entitlement search) {
+        MethodRace race = new MethodRace(new RaceTerms(true, 0, null), maxStates);
+        Progress searched = search(20_000, 400_000_000);
+        race.observe(searched, 0, composition(12_000, 100_000_000_000L, false), 0, 12_000);
+
+        race.observe(searched, 0, composition(100_000, 100_000_000_000L, false), 0, 88_000);
+
+        assertThat(race.decide(Set.of(), 0)).startsWith(search, Entitlement.DUE);
+    }
+
     @Test
     void furtherCompositionsGoOnWhenTheFirstStalls() {
-        MethodRace race = new MethodRace(new RaceTerms(true, 0, null));
+        MethodRace race = new MethodRace(new RaceTerms(true, 0, null), Long.MAX_VALUE);
         race.observe(search(0, 0), 0, composition(12_000, 100_000_000_000L, false), 8, 12_000);
         List<Entitlement> before = race.decide(Set.of(), 8).subList(COMPOSITION + 1, RunRole.LANES);
 
@@ -306,7 +318,7 @@ final class MethodRaceTest {
     }
 
     private static MethodRace race(Forecast forecast) {
-        return new MethodRace(new RaceTerms(true, 10, forecast));
+        return new MethodRace(new RaceTerms(true, 10, forecast), Long.MAX_VALUE);
     }
 
     private static Progress search(long millis, long states) {

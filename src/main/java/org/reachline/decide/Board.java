@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Move;
 import org.reachline.platform.failure.Defects;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Collects what is known of one model's {@link ModelQuestions}, from any number of deciders. Thread-safe.
@@ -29,6 +30,7 @@ import org.reachline.platform.failure.Defects;
  */
 public final class Board {
     private final ModelQuestions questions;
+    private final Interpreter interpreter;
     private final Set<Question> asked;
     private final Runnable onChange;
     private final Map<Question, Ruling> rulings = new HashMap<>();
@@ -60,6 +62,7 @@ public final class Board {
     public Board(ModelQuestions questions, Runnable onChange) {
         this.questions = questions;
         this.onChange = onChange;
+        interpreter = new Interpreter(questions.model());
         asked = new LinkedHashSet<>(questions.all());
         fired = oneSetPerConfiguration();
         neverFiring = oneSetPerConfiguration();
@@ -75,6 +78,11 @@ public final class Board {
 
     public ModelQuestions questions() {
         return questions;
+    }
+
+    /** Returns the model's interpreter. Those who share it index each configuration only once. */
+    public Interpreter interpreter() {
+        return interpreter;
     }
 
     /** Returns the open questions, in their order. None is about a configuration that is proved never to be entered. */
@@ -165,7 +173,7 @@ public final class Board {
         if (!asked.contains(question)) {
             return;
         }
-        new FailureReplay(questions, failure).verify(question);
+        new FailureReplay(questions, interpreter, failure).verify(question);
         synchronized (this) {
             sawRun(failure.moves());
             if (!(rulings.get(question) instanceof Ruling.Failed earlier)

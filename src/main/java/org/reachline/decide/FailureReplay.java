@@ -24,11 +24,11 @@ final class FailureReplay {
     private final Interpreter interpreter;
     private final Ruling.Failed failure;
 
-    FailureReplay(ModelQuestions questions, Ruling.Failed failure) {
+    FailureReplay(ModelQuestions questions, Interpreter interpreter, Ruling.Failed failure) {
         this.questions = questions;
         this.failure = failure;
         model = questions.model();
-        interpreter = new Interpreter(model);
+        this.interpreter = interpreter;
     }
 
     /** Throws {@link IllegalStateException} unless the moves are a run that shows the question to fail. */

@@ -75,12 +75,7 @@ public final class TraceCheck {
             if (!claim.scope().judges(end.configuration()) || (whole.hasLoop() && loop < entered)) {
                 return "it does not end in the property's configuration";
             }
-            trace = new TraceStates(
-                    interpreter,
-                    requireNonNull(whole.after(entered)),
-                    whole.moves().subList(entered, whole.last()),
-                    whole.hasLoop() ? loop - entered : loop,
-                    false);
+            trace = whole.from(entered);
             last = trace.last();
         }
         if (work > 0 && Stream.of(trace.start(), end).distinct().noneMatch(start -> list(start, work / 2))) {
@@ -235,7 +230,7 @@ public final class TraceCheck {
         BitSet endless = new BitSet();
         boolean lasts = trace.hasLoop()
                 ? first <= trace.loop()
-                : trace.atRest().get(last) || isDeadlock(requireNonNull(trace.after(last)));
+                : trace.restsFrom(last) || isDeadlock(requireNonNull(trace.after(last)));
         if (lasts && trace.isFair(claim.scope())) {
             endless.set(first, last + 1);
         }

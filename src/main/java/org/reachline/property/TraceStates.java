@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.BitSet;
@@ -19,12 +21,62 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * The states of a trace, by their positions: the first has 0, and each move has that of its source. They are made anew for each
- * question, since those of a long trace of a large net would fill the heap.
- *
- * @param loop that of a {@link Verdict.Trace}
- * @param lateSwitches whether a switch may be taken at each moment of a wait
+ * question, since those of a long trace of a large net would fill the heap, but each move is checked only once. Not thread-safe.
  */
-record TraceStates(Interpreter interpreter, State start, List<Move> moves, int loop, boolean lateSwitches) {
+final class TraceStates {
+    private final Interpreter interpreter;
+    private final State start;
+    private final List<Move> moves;
+    private final int loop;
+    private final boolean lateSwitches;
+
+    /** So many of the first moves are known to be possible, and lead to this state. */
+    private int checked;
+
+    private State afterChecked;
+
+    /**
+     * @param loop that of a {@link Verdict.Trace}
+     * @param lateSwitches whether a switch may be taken at each moment of a wait
+     */
+    TraceStates(Interpreter interpreter, State start, List<Move> moves, int loop, boolean lateSwitches) {
+        this.interpreter = interpreter;
+        this.start = start;
+        this.moves = moves;
+        this.loop = loop;
+        this.lateSwitches = lateSwitches;
+        afterChecked = start;
+    }
+
+    /** Returns the part from a position on, which the loop does not precede. All its moves are possible. */
+    TraceStates from(int position) {
+        TraceStates part = new TraceStates(
+                interpreter,
+                requireNonNull(after(position)),
+                moves.subList(position, last()),
+                hasLoop() ? loop - position : loop,
+                lateSwitches);
+        part.afterChecked = requireNonNull(after(last()));
+        part.checked = part.last();
+        return part;
+    }
+
+    Interpreter interpreter() {
+        return interpreter;
+    }
+
+    State start() {
+        return start;
+    }
+
+    List<Move> moves() {
+        return moves;
+    }
+
+    int loop() {
+        return loop;
+    }
+
     int last() {
         return moves.size();
     }
@@ -67,8 +119,11 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
         return sources;
     }
 
-    BitSet atRest() {
-        return where(state -> interpreter.longestWait(state) == Long.MAX_VALUE);
+    /** Whether the state at a position, or a later one, is at rest. */
+    boolean restsFrom(int position) {
+        return !from(position)
+                .where(state -> interpreter.longestWait(state) == Long.MAX_VALUE)
+                .isEmpty();
     }
 
     /** Whether fairness leaves the path that repeats the loop for ever, or else ends with the trace. */
@@ -90,15 +145,15 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
     }
 
     private boolean canFireFrom(int position, Fires steps) {
-        return where(state -> interpreter.canFire(state, steps.transitions().get(state.configuration())))
-                        .nextSetBit(position)
-                >= 0;
+        return !from(position)
+                .where(state -> interpreter.canFire(state, steps.transitions().get(state.configuration())))
+                .isEmpty();
     }
 
     /** Returns the state after some moves, or null if one of them is not possible. */
     @Nullable
     State after(int length) {
-        return walk(length, (_, _) -> {});
+        return length == checked ? afterChecked : walk(length, (_, _) -> {});
     }
 
     private @Nullable State walk(int length, ObjIntConsumer<State> visitor) {
@@ -106,10 +161,16 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
         visitor.accept(state, 0);
         for (int position = 0; position < length; position++) {
             Move move = moves.get(position);
-            state = (lateSwitches ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move))
-                    .orElse(null);
-            if (state == null || state.configuration() == Switch.OUTSIDE) {
-                return null;
+            if (position < checked) {
+                state = interpreter.followAgain(state, move);
+            } else {
+                state = (lateSwitches ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move))
+                        .orElse(null);
+                if (state == null || state.configuration() == Switch.OUTSIDE) {
+                    return null;
+                }
+                checked++;
+                afterChecked = state;
             }
             visitor.accept(state, position + 1);
         }

@@ -68,8 +68,7 @@ final class UnansweredTrace {
     /** Whether a wait begins, and lasts through the loop or until the trace ends at rest. */
     private boolean isEndless() {
         int first = 1 + Math.max(waiting.previousClearBit(last), continuing.previousClearBit(last - 1));
-        return begun.nextSetBit(first) >= 0
-                && (trace.hasLoop() ? first <= trace.loop() : trace.atRest().get(last));
+        return begun.nextSetBit(first) >= 0 && (trace.hasLoop() ? first <= trace.loop() : trace.restsFrom(last));
     }
 
     private boolean isLate() {
@@ -114,7 +113,7 @@ final class UnansweredTrace {
     private boolean switchesIdly() {
         if (!trace.hasLoop()
                 || !trace.loopMoves().stream().allMatch(move -> move instanceof Move.Reconfigure && move.delay() == 0)
-                || trace.atRest().nextSetBit(trace.loop()) >= 0) {
+                || trace.restsFrom(trace.loop())) {
             return false;
         }
         State end = requireNonNull(trace.after(last));

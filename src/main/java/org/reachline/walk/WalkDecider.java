@@ -8,7 +8,6 @@ import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
 import org.reachline.decide.Resources;
 import org.reachline.model.Model;
-import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Answers a board's questions by one slice of guided random walks. It posts only what real runs show: failures, the goals of
@@ -65,9 +64,9 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
         }
         WalkNets nets = new WalkNets(model);
         WalkTargets targets = new WalkTargets(board);
-        Interpreter interpreter = new Interpreter(model);
         SplittableRandom random = new SplittableRandom(seed);
-        List<GuidedWalks> series = Stream.generate(() -> new GuidedWalks(nets, targets, interpreter, random.split()))
+        List<GuidedWalks> series = Stream.generate(
+                        () -> new GuidedWalks(nets, targets, board.interpreter(), random.split()))
                 .limit(Math.clamp(moves / movesOfASeries, 1, MOST_SERIES))
                 .toList();
         long left = moves / series.size();

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.reachline.decide.Board;
 import org.reachline.model.Move;
-import org.reachline.semantics.interpreter.Interpreter;
 
 /** Watches a real run that was found in another way, lets walks go on from its end, and posts what they show. One thread uses it at a time. */
 public final class WalkSequels {
@@ -16,8 +15,7 @@ public final class WalkSequels {
 
     public WalkSequels(Board board, WalkNets nets) {
         this.board = board;
-        walks = new GuidedWalks(
-                nets, new WalkTargets(board), new Interpreter(board.questions().model()), new SplittableRandom(0));
+        walks = new GuidedWalks(nets, new WalkTargets(board), board.interpreter(), new SplittableRandom(0));
     }
 
     /** Takes edges from the initial state. */

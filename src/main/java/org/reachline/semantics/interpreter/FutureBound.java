@@ -52,10 +52,12 @@ public final class FutureBound {
         }
 
         boolean allow(Transition transition) {
-            return transition.isTriggeredBy(firing::get)
-                    && transition.takes().stream()
-                            .allMatch(take ->
-                                    most[take.place()] >= take.weight() && earliest[take.place()] <= take.latest())
+            for (Transition.Take take : transition.takes()) {
+                if (most[take.place()] < take.weight() || earliest[take.place()] > take.latest()) {
+                    return false;
+                }
+            }
+            return (transition.spontaneous() || transition.isTriggeredBy(firing::get))
                     && transition.passesIf(test -> test.holds(fewest) || test.holds(most));
         }
 
@@ -119,9 +121,14 @@ public final class FutureBound {
                 Transition transition = net.transitions().get(index);
                 if (!bounds.firing.get(index) && bounds.allow(transition)) {
                     bounds.firing.set(index);
-                    transition.takes().forEach(take -> bounds.fewest[take.place()] = 0);
-                    transition.puts().forEach(put -> bounds.most[put.place()] = Integer.MAX_VALUE);
-                    transition.touchedPlaces().forEach(place -> bounds.earliest[place] = 0);
+                    for (Transition.Take take : transition.takes()) {
+                        bounds.fewest[take.place()] = 0;
+                        bounds.earliest[take.place()] = 0;
+                    }
+                    for (Transition.Put put : transition.puts()) {
+                        bounds.most[put.place()] = Integer.MAX_VALUE;
+                        bounds.earliest[put.place()] = 0;
+                    }
                 }
             }
         }

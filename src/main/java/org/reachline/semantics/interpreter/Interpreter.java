@@ -238,7 +238,7 @@ public final class Interpreter {
     /** Returns the target of the edge with this label, if there is one. The other edges are not computed. */
     public Optional<State> follow(State state, Move move) {
         Interruption.poll();
-        if (move.delay() < 0 || move.delay() > lastMoment(state)) {
+        if (move.delay() < 0 || (move.delay() > 0 && move.delay() > lastMoment(state))) {
             return Optional.empty();
         }
         return switch (move) {
@@ -268,8 +268,21 @@ public final class Interpreter {
                 : follow(state, move);
     }
 
+    /** Returns the target of a move that is known to be {@link #followAtAnyMoment possible}, which is several times quicker. */
+    public State followAgain(State state, Move move) {
+        Interruption.poll();
+        return switch (move) {
+            case Move.Fire(long delay, List<Integer> step) -> net(state).fire(state, delay, step);
+            case Move.Reconfigure(long delay, int index) -> reconfigure(state, delay, index);
+        };
+    }
+
     /** Whether an edge from a state fires one of some transitions. The edges are not listed. */
     public boolean canFire(State state, List<Integer> transitions) {
+        if (transitions.stream()
+                .allMatch(one -> Window.of(net(state), one, state).opens() == Window.NEVER)) {
+            return false;
+        }
         return bounds(state).headSet(lastMoment(state), true).stream()
                 .map(delay -> new Moment(net(state), state, delay))
                 .anyMatch(moment ->
@@ -426,11 +439,12 @@ public final class Interpreter {
 
     /** Returns the wait after which all kept clocks stand still. Up to it, each wait leads to a different state. */
     private long timeToSettle(State state, int switchIndex) {
-        return model.switches().get(switchIndex).kept().stream()
-                .filter(Switch.KeptPlace::keepsClock)
-                .mapToLong(kept -> net(state).timeToStop(state, kept.source()))
-                .max()
-                .orElse(0);
+        InterpretedNet net = net(state);
+        long longest = 0;
+        for (Switch.KeptPlace kept : model.switches().get(switchIndex).kept()) {
+            longest = kept.keepsClock() ? Math.max(longest, net.timeToStop(state, kept.source())) : longest;
+        }
+        return longest;
     }
 
     /** Returns where a switch leads after a wait, whether or not that is an edge. */

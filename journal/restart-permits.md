@@ -31,13 +31,14 @@ Writing to every live member does not help, since C and D are not live. Neither 
 
 ## The rule
 
-A `RestartPermit` is a value in the catalog's table. It names the members, up to two witnesses, and the number of copies, *f* + 2.
+A `RestartPermit` is a value in the catalog's table. It lists the members, which of them are named, and up to two witnesses. A write then needs *f* + 2 copies.
 
 - While the table holds it, the leader acknowledges a write once that many have synced it. A witness stores only the log's position, and is asked only if the members are too few after 20 ms.
 - The leader writes it, and grants it in a second write. It ends it in two writes as well, as soon as a witness is silent or before a member is removed. A majority is then enough again.
 - A founding may lack one member if the best copy shows a granted permit for these members, all others have their own disks, and every witness answers with a position that this copy reaches.
 
-*f* goes by the members that the operator has named. Three that have grown to five keep *f* = 1, as they had it, so a majority is enough and they need no witness. With *f* = 2 the release of all workers would stall them.
+The copies are a majority of the present members and one more, so *f* is any minority of them. A write that all named members have is acknowledged too, since the loss of all workers at once would otherwise stall a catalog that has grown.
+The first version took *f* from the named members alone, which [was too lax](#two-limits-that-had-grown).
 
 **The argument.** The best copy shows the grant, so the first of the two writes was committed, and every later leader has it. Take an acknowledged write after that one.
 Either the permit still held, or its withdrawal was acknowledged earlier while it held. So that write or the withdrawal is on *f* + 2 nodes. One is away and *f* are images, so one that answers has it.
@@ -50,14 +51,14 @@ so there the founder first waits the 30 s for which a note counts. The new group
 could outrank the later group, by its serial. A second reading of the argument found this, and no test. Now a founding without a member raises the serial by 2^32, and has the witnesses store it first. `PowerCutTest` has the case.
 
 **The model** is `RestartPermitModelTest`. It was written after the argument and beside the code, and changed neither. It has elections and lost entries, and no messages. After each acknowledgement in 400 seeded histories,
-it tries every absent member with every *f* disks at every earlier state. It finds no denial for seven layouts. It finds some if a majority is enough, if no witness or only one is heard, if an empty disk counts, if no grant is needed, or if the permit is granted or ended in one step.
+it tries every absent member with every *f* disks at every earlier state. It finds no denial for eight layouts. It finds some if a majority is enough, if no witness or only one is heard, if an empty disk counts, if no grant is needed, or if the permit is granted or ended in one step.
 
 ## Where it still stalls, or could be wrong
 
 - Without a worker on a further machine there is no witness. Three or five named members then need all of them, as before. `UnavoidableLossTest` marks that.
 - So does a power cut within the second or two of a change of members, or one from which a witness stays away too. A catalog that has grown cannot start without both of its appointed members.
 - The model has one group and fixed members. Foundings and changes of members are only argued, and tortured.
-- A recovery on one member does not reach the others while they are down. If they all return and it stays away, they start beside it, unless a witness has heard of the recovery. A catalog that has grown has no witness.
+- Three cases of a start without one member [can deny jobs](#two-limits-that-had-grown).
 
 Two of these stalls are new for three named members, and `PowerCutTest` marks both. Neither can be mended without giving up something else.
 
@@ -81,6 +82,48 @@ It also ran real processes, each in a network namespace, for ten minutes on each
 Clients of every node submitted and read jobs, and made and revoked tokens. The faults were cuts of links in one or both directions, a cut-off leader beside a restart of all others,
 power cuts near a replacement, and writes to a bare majority of which one then stayed away and *f* went back to images, also beside a witness with an empty or restored disk.
 No job was denied, no result or token lost, and no revoked token worked. Where the witness knew better, the members waited.
+
+## Two limits that had grown
+
+A last reading of the promises found that the permit had widened two limits. A further model then went through the rule, and found a third widening that no page named.
+
+| Case | 0.6.0 | First version | Now |
+|---|---|---|---|
+| Three named members have grown to five. Any two disks go back to images, even the two workers', and a third member stays away. | Right: workers held nothing | Denied | Waits. A write has four copies, and a grown catalog has witnesses. |
+| Four or six named members. Half of their disks go back, and one member stays away. | Waits | Denied, since a majority counted as enough copies | Waits |
+| A grown catalog is recovered on one member. The others return and cannot reach it. | Waits | Two catalogs: there was no witness to object | Waits, if a witness was up at the recovery |
+| The same with a witness that was up, in the 30 s before it next asked the members | Waits | Two catalogs | Waits. The recovery's founder tells the witnesses, and voids their notes, before the new catalog starts. |
+
+`GrownCatalogTest` has the first and the last two, and the model the second. Each of the two tests leads at once, without the job, if its part of the mend is taken out.
+
+**What is left** are three cases. In each, every node that acts sees exactly what it sees in a case where it must act. Each has a test that is marked as a known issue.
+
+| Case | It looks the same as | 0.6.0 |
+|---|---|---|
+| The named members write after all workers are lost. Two of them go back to images from that moment, and the third stays away. | A power cut at that moment, after which four of five must start | Denied too, from the same two images, whenever the third had lagged |
+| A bare majority and the witness write. One of those members stays away, and the others and the witness go back to images from just before. | The same | Waited |
+| One member is recovered while all other members and witnesses are down. They all return, and cannot reach it. | For the one, the loss of the others, where a recovery must work. For the others, a power cut that the one has not survived. No message passes between the two sides. | Waited, unless the recovery had gone on from a backup and met no member. Then it had two catalogs as well. |
+
+So the last two are the price of starting without one member at all. No number of copies mends the second: as long as a bare majority may write, the nodes that know of that write can be put back.
+They go only if a power cut needs every member again, or, one each, if a majority may no longer write and a sole survivor no longer be recovered. The second takes four faults at once, or six with five members. The third takes an operator who gives up machines that then return with the old connection file.
+
+| Rejected | Why |
+|---|---|
+| A recovery on one member needs a further option | The command already says that the others are gone. The option would be typed, and change nothing. |
+| Four copies without the exception for the named members | The loss of all workers would stall the catalog, which it never did. |
+| No growth to five | It mends only the first case, which 0.6.0 had too. |
+
+**With just five machines** a grown catalog has no witness. It could keep three copies and the wider limit, or need all five after a power cut, or need four members for a write. It does the last,
+and the leader ends the permit as soon as one member misses a call. So two losses stall it only if they come within one call of the leader, and one is a named member. That stall is new, and has a marked test.
+
+**The other limits** were compared with the known issues of 0.6.0, row by row. Each was there, as wide or wider, but for a token that outlasts its expiry under a slow clock: those tokens never expired.
+
+## A second reading of the hand-over
+
+- A witness that got `TERM` while it was being made a member was not released, since the leader looked at nothing during a change of members. That is just when a bare majority depends on it. It looks now, and `PowerCutTest` has the case.
+- A worker that missed one call of 2 s was passed over for a minute, as a witness and as a member. It is now passed over for 5 s, and twice as long each further time.
+- The test of the reserved serial fails if the founder ignores the witnesses' reply.
+- `catalog recover` now reads the permit as a founder does. If nothing objects, it says that the members are about to start, and waits up to a minute for that.
 
 ## Healing
 

@@ -38,3 +38,12 @@ An election had a fixed time too, so a leader that was lost during slow syncs go
 Ratis 3.3.0 fixes its timeouts at the start, except those of a first election. So the class sets that private flag by reflection, and fails at once under a Ratis that lacks it. `SlowSyncTest` fails if the flag has no effect.
 On three real processes with syncs of 2.5 s, the first job after the leader's loss was taken after 24 s (one run).
 A founder waits longer while a member elects slowly. With syncs of over about 5 s an election can still fail.
+
+## A test that failed now and then
+
+`SlowSyncTest` slept for ten syncs and then wanted a leader. It failed once on a busy machine. A trace of the syncs showed two causes.
+
+- **A defect.** Ratis clears the flag whenever a member becomes a follower, as after a split vote. `ElectionPace` set it again only when a sync was slower than all before. Until then each election had the short timeouts, and failed.
+  A busy machine makes a split vote likely. After elections that had failed, two of three runs had no leader in 60 s. The flag is now set at each look, and a further test has that case.
+- **The test was wrong.** An election without any mishap takes eight syncs in a row: two for the votes, five for the new segment of the log, and one for the list of members. One split vote takes more than the two that were left.
+  The test now waits as long as the others do, with the syncs slow throughout. Without the pace no election ends, so it still fails then.

@@ -21,14 +21,12 @@ import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
-/** Tells a {@link Founder} whether a {@link RestartPermit} lets it go on without one member. Calls may block. For one thread. */
+/** Tells a {@link Founder} when it has waited long enough for one member. For one thread. */
 final class AbsentMember {
     /** By default about 10 s. Machines that start together mostly answer within that of each other. */
     private static final int TIMEOUTS_AWAITED = 8;
 
-    private static final Duration RESERVE_TIMEOUT = Duration.ofSeconds(10);
 
-    private final Transport transport;
     private final MemberTuning tuning;
     private final Stopwatch unchanged = Stopwatch.createStarted();
 
@@ -37,8 +35,7 @@ final class AbsentMember {
 
     private boolean isOnlyOne;
 
-    AbsentMember(Transport transport, MemberTuning tuning) {
-        this.transport = transport;
+    AbsentMember(MemberTuning tuning) {
         this.tuning = tuning;
     }
 
@@ -76,75 +73,4 @@ final class AbsentMember {
         return isOnlyOne;
     }
 
-    /**
-     * Returns why the members that have replied may lack an acknowledged write. Once they are closed, the lack of an objection proves that their
-     * best copy has all.
-     */
-    Optional<String> objection(Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies) {
-        if (replies.values().stream().anyMatch(reply -> reply.copies().stream().noneMatch(AbsentMember::isSound))) {
-            return Optional.of("not all others have their own, sound disks");
-        }
-        return replies.entrySet().stream()
-                .flatMap(reply -> reply.getValue().copies().stream()
-                        .map(Holding::copy)
-                        .filter(copy -> copy.condition() == CopySummary.Condition.READ)
-                        .map(copy -> Map.entry(reply.getKey(), copy)))
-                .max(Map.Entry.comparingByValue(CopySummary.PREFERENCE))
-                .map(best -> objection(roster, best.getKey(), best.getValue()))
-                .orElse(Optional.of("no other's copy can be read"));
-    }
-
-    /** Returns why a copy may lack an acknowledged write, although it is the best of all members but one. */
-    private Optional<String> objection(Roster roster, Peer holder, CopySummary copy) {
-        Optional<RestartPermit> permit;
-        try {
-            permit = permitIn(roster, holder, copy);
-        } catch (IOException e) {
-            return Optional.of("the copy of %s cannot be read: %s".formatted(holder.name(), e.getMessage()));
-        }
-        if (permit.isEmpty()) {
-            return Optional.of("no worker on another machine is a witness of the last writes");
-        }
-        List<Peer> witnesses = permit.get().witnesses();
-        Map<Peer, Reach> attested = permit.get().attesting(Reach.NONE).sendToAll(transport, witnesses, Census.TIMEOUT);
-        return witnesses.stream()
-                .flatMap(witness -> !attested.containsKey(witness)
-                        ? Stream.of("the witness %s is silent too, or has lost its disk, or knows of a recovery"
-                                .formatted(witness.name()))
-                        : copy.reaches(attested.get(witness))
-                                ? Stream.empty()
-                                : Stream.of("the witness %s knows of later writes".formatted(witness.name())))
-                .findFirst();
-    }
-
-    /**
-     * Returns a serial for the new group, unless a witness is silent. A group that acknowledged nothing may have been only on the absent member and on
-     * disks that have gone back. Its copy must not outrank the new group's, so the serial leaps, and the witnesses know of every earlier leap.
-     */
-    OptionalLong reserveSerial(Roster roster, Peer holder, CopySummary source, long seen) {
-        try {
-            RestartPermit permit =
-                    permitIn(roster, holder, source).orElseThrow(() -> new IOException("it has no permit"));
-            Map<Peer, Long> reserved = new CatalogRequest.Reserve(permit.number(), seen)
-                    .sendToAll(transport, permit.witnesses(), RESERVE_TIMEOUT);
-            return reserved.size() < permit.witnesses().size()
-                    ? OptionalLong.empty()
-                    : OptionalLong.of(reserved.values().stream().reduce(seen + GroupId.LEAP, Math::max));
-        } catch (IOException e) {
-            return OptionalLong.empty();
-        }
-    }
-
-    private Optional<RestartPermit> permitIn(Roster roster, Peer holder, CopySummary copy) throws IOException {
-        return RestartPermit.of(
-                        RemotePagedTable.ofCopy(transport, holder, copy.digest())
-                                .readIfWhole(RestartPermit.KEY),
-                        roster.lineage().id())
-                .filter(found -> found.allowsFoundingOf(roster.group()));
-    }
-
-    /** A copy that a group still runs on is judged once it is closed. */
-    private static boolean isSound(Holding held) {
-        return held.vouched() || held.copy().condition() == CopySummary.Condition.RUNNING;
-    }
 }

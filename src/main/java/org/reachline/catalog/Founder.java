@@ -64,6 +64,7 @@ final class Founder {
     private final Transport transport;
     private final FoundingTimer timer;
     private final AbsentMember absent;
+    private final PermitReader permits;
     private final Runnable stopClosedRun;
     private final Stopwatch sinceReport = Stopwatch.createStarted();
 
@@ -74,7 +75,8 @@ final class Founder {
         this.transport = transport;
         this.stopClosedRun = stopClosedRun;
         timer = new FoundingTimer(tuning);
-        absent = new AbsentMember(transport, tuning);
+        absent = new AbsentMember(tuning);
+        permits = new PermitReader(transport);
     }
 
     /** Is to be called in place of {@link #review} while there is a leader. */
@@ -124,7 +126,7 @@ final class Founder {
             List<Peer> present = presentMembers(roster, census);
             Map<Peer, CatalogRequest.Read.Reply> replies =
                     new CatalogRequest.Read(roster).sendToAll(transport, present, READ_TIMEOUT);
-            if (replies.size() == present.size() && !heeds(absent.objection(roster, replies))) {
+            if (replies.size() == present.size() && !heeds(permits.objection(roster, replies))) {
                 found(roster, own.listing().certificate(), census);
                 return;
             }
@@ -228,11 +230,14 @@ final class Founder {
             term = Longs.max(term, copy.last().term() + 1, copy.acknowledged().term() + 1);
         }
         if (lacksMember) {
-            OptionalLong reserved = absent.reserveSerial(roster, holder, best.get(), serial);
+            OptionalLong reserved = permits.reserveSerial(roster, holder, best.get(), serial);
             if (reserved.isEmpty()) {
                 return;
             }
             serial = reserved.getAsLong();
+        }
+        if (roster.lineage().awaitsFirstStart()) {
+            permits.dismissWitnesses(roster, holder, best.get());
         }
         LOG.info(
                 "Starting the catalog from {}'s copy, with the members {}",
@@ -258,7 +263,7 @@ final class Founder {
                 .allMatch(held -> CopySummary.PREFERENCE.compare(held.copy(), source.copy()) <= 0);
         return isBest
                 && !HistoryGaps.followsFrom(source.copy(), roster, replies)
-                && !heeds(absent.objection(roster, replies));
+                && !heeds(permits.objection(roster, replies));
     }
 
     /**

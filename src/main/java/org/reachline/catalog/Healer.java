@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -46,7 +47,13 @@ final class Healer {
     /** By default about 10 s, so that a node which keeps crashing is not appointed. */
     private static final int TIMEOUTS_UNTIL_PROVEN = 8;
 
-    private static final Duration PASSED_OVER_FOR = Duration.ofMinutes(1);
+    /** By default a worker is passed over for about 5 s after its first failure, and for 77 s from its fifth on. */
+    private static final int TIMEOUTS_PASSED_OVER = 4;
+
+    private static final int MOST_DOUBLINGS = 4;
+
+    /** How often a worker could not be made a member or a witness in this lead, and the lead's age when it may be asked again. */
+    private record Failures(int count, Duration until) {}
 
     private final Transport transport;
     private final Replica replica;
@@ -60,9 +67,7 @@ final class Healer {
     /** For how long each worker has been well without a break, from the longest. */
     private final Map<Peer, Stopwatch> wellFor = new LinkedHashMap<>();
 
-    /** The workers that could not be made members or witnesses. */
-    private final Cache<String, Boolean> passedOver =
-            CacheBuilder.newBuilder().expireAfterWrite(PASSED_OVER_FOR).build();
+    private final Map<String, Failures> failures = new ConcurrentHashMap<>();
 
     /** A new leader may have followed one that has removed itself, and has the list of members still to issue. */
     private volatile boolean isHandingOver = true;
@@ -129,25 +134,26 @@ final class Healer {
     private synchronized void step(Catalog.Workers latest) throws IOException {
         wellFor.keySet().retainAll(Set.copyOf(latest.well()));
         latest.well().forEach(worker -> wellFor.computeIfAbsent(worker, _ -> Stopwatch.createStarted()));
-        Group members = replica.settledMembers().orElse(null);
-        if (members == null || replica.glance().joining() != null) {
-            return;
-        }
+        Optional<Group> settled = replica.settledMembers().filter(_ -> replica.glance().joining() == null);
+        Group members = settled.orElseGet(replica::members);
         MemberPlan plan = planFor(members, latest);
-        int copies = RestartPermit.copiesFor(
-                Math.min(members.members().size(), plan.appointments().named(members)));
         // Once its last witness has gone, a bare majority could neither write nor end the permit.
-        boolean losesWitness = permits.hasWitnessAmong(plan.leavingBesideFewerThan(copies));
-        isHandingOver = losesWitness || plan.awaitsHandOver() || (isHandingOver && !isListStored(members));
+        boolean losesWitness = permits.hasWitnessAmong(plan.leavingBesideBareMajority());
+        isHandingOver = losesWitness
+                || plan.awaitsHandOver()
+                || (isHandingOver && (settled.isEmpty() || !isListStored(members)));
         if (losesWitness) {
             permits.withdraw();
+        }
+        if (settled.isEmpty()) {
+            return;
         }
         Optional<Peer> change = plan.next(this::isProven);
         if (change.isPresent() && isListStored(members)) {
             make(change.get(), members, plan.appointments());
         } else if (change.isEmpty()) {
-            permits.review(members, copies, plan.witnesses(), replica.reach())
-                    .forEach(worker -> passedOver.put(worker.name(), true));
+            permits.review(members, plan, replica.reach())
+                    .forEach(worker -> passOver(worker.name()));
         }
     }
 
@@ -168,8 +174,22 @@ final class Healer {
                                 && replica.outage(name).compareTo(patience) >= 0),
                 latest.leaving(),
                 wellFor.keySet().stream()
-                        .filter(worker -> passedOver.getIfPresent(worker.name()) == null)
+                        .filter(worker -> !isPassedOver(worker.name()))
                         .toList());
+    }
+
+    /** A busy machine may miss one call, which must not leave the catalog without a witness for long. */
+    private void passOver(String worker) {
+        failures.compute(worker, (_, before) -> {
+            int earlier = before == null ? 0 : before.count();
+            long timeouts = (long) TIMEOUTS_PASSED_OVER << Math.min(earlier, MOST_DOUBLINGS);
+            return new Failures(earlier + 1, age.elapsed().plus(electionTimeout.multipliedBy(timeouts)));
+        });
+    }
+
+    private boolean isPassedOver(String worker) {
+        Failures known = failures.get(worker);
+        return known != null && age.elapsed().compareTo(known.until()) < 0;
     }
 
     private boolean isProven(Peer worker) {
@@ -199,7 +219,7 @@ final class Healer {
             if (failure == null) {
                 LOG.info("{} {}: the catalog's members are now {}", adds ? "Added" : "Removed", name, wanted.names());
             } else if (adds) {
-                passedOver.put(name, true);
+                passOver(name);
                 LOG.warn(
                         "Could not make {} a member: {}",
                         name,

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -71,12 +73,28 @@ record MemberPlan(
         return workersApartFrom(members.members());
     }
 
-    /** Returns the nodes that are being stopped, if the members that stay can write on, but are fewer than so many copies. */
-    Set<String> leavingBesideFewerThan(int copies) {
+    /** Returns the named members, or none while one of them is displaced. */
+    Set<String> namedIfAllPresent() {
+        return appointments.displaced().isEmpty()
+                ? Set.copyOf(Sets.difference(Set.copyOf(members.names()), appointments.appointed()))
+                : Set.of();
+    }
+
+    /**
+     * Tells whether a {@link RestartPermit} is worth having without a witness. A write then needs four of five members, so it is only for a catalog
+     * that has grown, and ends as soon as one is quiet. That outlasts as many losses at once as the named members would by themselves.
+     */
+    boolean needsNoWitness() {
+        return members.members().size() == FULL_SIZE && appointments.named(members) < FULL_SIZE && quiet.isEmpty();
+    }
+
+    /** Returns the nodes that are being stopped, if the members that stay are a bare majority. */
+    Set<String> leavingBesideBareMajority() {
         List<Peer> running = members.members().stream()
                 .filter(member -> !quiet.contains(member.name()) && !leaving.contains(member.name()))
                 .toList();
-        return members.hasMajority(running::contains) && running.size() < copies ? leaving : Set.of();
+        boolean isBare = members.hasMajority(running::contains) && running.size() < RestartPermit.copiesFor(members);
+        return isBare ? leaving : Set.of();
     }
 
     private List<Peer> workersApartFrom(List<Peer> nodes) {

@@ -41,22 +41,19 @@ final class PermitKeeper {
     /**
      * Replaces the permit unless it fits.
      *
-     * @param copies how many nodes must have each write
-     * @param candidates the workers that may be witnesses, from the best
+     * @param plan tells which members are named, and the workers that may be witnesses
      * @param reach how far the log goes
-     * @return the candidates that were asked, and could not be enrolled
+     * @return the workers that were asked, and could not be enrolled
      */
-    List<Peer> review(Group members, int copies, List<Peer> candidates, Reach reach) {
+    List<Peer> review(Group members, MemberPlan plan, Reach reach) {
         if (members.members().size() < LEAST_MEMBERS) {
             withdraw();
             return List.of();
         }
-        boolean needsWitness = copies > members.members().size() / 2 + 1;
-        List<Peer> wanted =
-                candidates.stream().limit(needsWitness ? WITNESSES : 0).toList();
+        List<Peer> wanted = plan.witnesses().stream().limit(WITNESSES).toList();
         if (present()
-                .filter(permit -> permit.allowsFoundingOf(members) && permit.copies() == copies)
-                .filter(permit -> needsWitness || permit.witnesses().isEmpty())
+                .filter(permit -> permit.allowsFoundingOf(members) && permit.named().equals(plan.namedIfAllPresent()))
+                .filter(permit -> !permit.witnesses().isEmpty() || plan.needsNoWitness())
                 .filter(permit -> permit.witnesses().size() >= wanted.size() && allAnswer(permit))
                 .isPresent()) {
             return List.of();
@@ -66,8 +63,9 @@ final class PermitKeeper {
         List<Peer> witnesses = List.copyOf(new CatalogRequest.Enrol(number, reach)
                 .sendToAll(transport, wanted, Census.TIMEOUT)
                 .keySet());
-        if (needsWitness == !witnesses.isEmpty()) {
-            RestartPermit permit = new RestartPermit(catalogId, number, members, witnesses, copies, false);
+        if (!witnesses.isEmpty() || plan.needsNoWitness()) {
+            RestartPermit permit =
+                    new RestartPermit(catalogId, number, members, plan.namedIfAllPresent(), witnesses, false);
             write(permit);
             write(permit.withGrant(true));
             LOG.info(

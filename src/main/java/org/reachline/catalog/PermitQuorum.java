@@ -4,6 +4,9 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.reachline.catalog.protocol.Reach;
@@ -31,13 +34,14 @@ record PermitQuorum(Transport transport, Replica replica, String catalogId, Dura
     private void await(RestartPermit permit, Reach reach, long term) throws IOException, InterruptedException {
         AtomicBoolean attested = new AtomicBoolean();
         Stopwatch time = Stopwatch.createStarted();
-        long heard = permit.members().names().stream().filter(replica::hears).count();
-        Duration askAt = heard < permit.copies() ? Duration.ZERO : WAIT_FOR_MEMBERS;
-        while (membersWith(reach, permit) + (attested.get() ? 1 : 0) < permit.copies()) {
+        boolean hearsEnough = permit.isMetBy(namesOf(permit, member -> replica.hears(member.name())), false);
+        Duration askAt = hearsEnough ? WAIT_FOR_MEMBERS : Duration.ZERO;
+        Predicate<Peer> hasSynced = member -> replica.hasSyncedOn(member, reach.position().index());
+        while (!permit.isMetBy(namesOf(permit, hasSynced), attested.get())) {
             if (!leads(term) || time.elapsed().compareTo(patience) > 0) {
                 throw new IOException("a write needs %d of the members %s, or one fewer and one of the witnesses %s"
                         .formatted(
-                                permit.copies(),
+                                RestartPermit.copiesFor(permit.members()),
                                 permit.members().names(),
                                 permit.witnesses().stream().map(Peer::name).toList()));
             }
@@ -53,10 +57,8 @@ record PermitQuorum(Transport transport, Replica replica, String catalogId, Dura
         }
     }
 
-    private long membersWith(Reach reach, RestartPermit permit) {
-        return permit.members().members().stream()
-                .filter(member -> replica.hasSyncedOn(member, reach.position().index()))
-                .count();
+    private static Set<String> namesOf(RestartPermit permit, Predicate<Peer> wanted) {
+        return permit.members().members().stream().filter(wanted).map(Peer::name).collect(Collectors.toSet());
     }
 
     private boolean leads(long term) {

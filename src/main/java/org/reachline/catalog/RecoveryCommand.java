@@ -23,6 +23,8 @@ import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
@@ -37,10 +39,13 @@ import org.reachline.platform.transport.Transport;
  * restart, and import every copy that turns up, then or later. So it drops nothing, and can be repeated with any words.
  */
 final class RecoveryCommand {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryCommand.class);
+
     /** A busy member may miss a look, and members that have only just started need a moment to found a group. */
     private static final int LEAST_LOOKS = 4;
 
     private static final Duration TIME_TO_RESUME = Duration.ofSeconds(8);
+    private static final Duration TIME_TO_FOUND = Duration.ofMinutes(1);
     private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration STANDSTILL = Duration.ofSeconds(30);
@@ -93,10 +98,13 @@ final class RecoveryCommand {
     private Recovery recover(Census census, Optional<Roster> newest, boolean mayStartEmpty)
             throws IOException, InterruptedException {
         Set<Peer> answering = census.answers().keySet();
-        Map<Peer, List<CopySummary>> copies = Maps.transformValues(
-                new CatalogRequest.Read(newest.orElse(null))
-                        .sendToAll(transport, answering, READ_TIMEOUT, calls::noteFailure),
-                reply -> Lists.transform(reply.copies(), Holding::copy));
+        Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(newest.orElse(null))
+                .sendToAll(transport, answering, READ_TIMEOUT, calls::noteFailure);
+        if (newest.isPresent()) {
+            awaitFoundingWithoutOne(newest.get(), replies);
+        }
+        Map<Peer, List<CopySummary>> copies =
+                Maps.transformValues(replies, reply -> Lists.transform(reply.copies(), Holding::copy));
         // A copy that was only formed may stand where a whole one was lost.
         Map<Peer, List<CopySummary>> sources = Maps.filterValues(
                 copies,
@@ -170,6 +178,30 @@ final class RecoveryCommand {
                 serving,
                 false,
                 leftoversOf(answering, sources.keySet()));
+    }
+
+    /** A founding loses nothing and ends no token. So this waits for one that a permit allows, and throws once that has led to a leader. */
+    private void awaitFoundingWithoutOne(Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies)
+            throws IOException, InterruptedException {
+        List<Peer> absent = roster.group().members().stream()
+                .filter(member -> !replies.containsKey(Group.addressOf(member)))
+                .toList();
+        if (absent.size() != 1
+                || new PermitReader(transport)
+                        .objection(roster, Maps.filterKeys(replies, roster.group()::contains))
+                        .isPresent()) {
+            return;
+        }
+        String name = absent.getFirst().name();
+        LOG.warn("The members are about to start by themselves without {}. Waiting up to a minute for that", name);
+        for (Stopwatch time = AwakeClock.startWatch();
+                time.elapsed().compareTo(TIME_TO_FOUND) < 0;
+                Thread.sleep(OperatorCalls.PAUSE)) {
+            if (hasConfirmedLeader(calls.census(replies.keySet()), Optional.of(roster))) {
+                throw new IOException("the members have started by themselves without " + name
+                        + ", so the catalog needs no recovery. No job is lost, and all tokens still work");
+            }
+        }
     }
 
     /** Returns the list that the answers agree on. A lone list that shows nothing of this cluster may be a backup's. */

@@ -41,7 +41,7 @@ class HealingTest {
     void threeMembersGrowToFiveAndOutliveTheLossOfAllWorkersAtOnce() throws IOException {
         try (TestGroup group = withWorkers(3, "v", "w", "x")) {
             group.awaitMembers("a", "b", "c", "v", "w");
-            assertThat(group.awaitPermit().witnesses()).isEmpty();
+            awaitTrue(() -> !group.awaitPermit().witnesses().isEmpty());
 
             group.stop(List.of("v", "w", "x"));
             group.put("job", "acknowledged");

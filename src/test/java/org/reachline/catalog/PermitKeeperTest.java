@@ -27,7 +27,9 @@ class PermitKeeperTest {
             RecordingLead lead = new RecordingLead();
             PermitKeeper keeper = new PermitKeeper(network.join("a"), lead, "");
 
-            keeper.review(MEMBERS, RestartPermit.copiesFor(3), List.of(), Reach.NONE);
+            Appointments grown = new Appointments("", Set.of("v", "w"), List.of());
+            keeper.review(
+                    MEMBERS, new MemberPlan(MEMBERS, grown, "a", Set.of(), Set.of(), Set.of(), List.of()), Reach.NONE);
             keeper.withdraw();
 
             assertThat(lead.written)

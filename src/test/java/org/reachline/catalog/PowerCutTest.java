@@ -5,9 +5,13 @@ import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.reachline.platform.store.Folders;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -33,7 +37,7 @@ class PowerCutTest {
     void fourOfFiveServeWithoutEndingTokensAndTheFifthRejoins() throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
             group.put("job", "acknowledged");
-            cutPower(group);
+            group.cutPower();
 
             group.start(RETURNING);
 
@@ -41,7 +45,7 @@ class PowerCutTest {
             group.put("later", "acknowledged");
             group.start("e");
             group.awaitCaughtUp("e");
-            cutPower(group);
+            group.cutPower();
             group.start(group.names);
             assertThat(group.get("later")).isEqualTo("acknowledged");
             assertThat(HistoryGaps.of(await(group.member(group.leader())::lead)))
@@ -52,7 +56,7 @@ class PowerCutTest {
     @Test
     void groupsThatOnlyTheAbsentMemberRemembersNeverOutrankTheOneFoundedWithoutIt() throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
-            cutPower(group);
+            group.cutPower();
             for (String name : group.except("e")) {
                 group.backUp(name);
             }
@@ -62,14 +66,14 @@ class PowerCutTest {
             for (int founding = 0; founding < 2; founding++) {
                 group.start(group.names);
                 group.names.forEach(group::awaitCaughtUp);
-                cutPower(group);
+                group.cutPower();
             }
             for (String name : group.except("e")) {
                 group.restoreAsImage(name);
             }
             group.start(RETURNING);
             group.put("link/0", "acknowledged");
-            cutPower(group);
+            group.cutPower();
 
             group.start(group.names);
 
@@ -85,7 +89,7 @@ class PowerCutTest {
                     .call(group.network.join("founder"), MemoryNetwork.peer("w"), Duration.ofMinutes(1));
             group.stop(List.of("d", "e"));
             group.put("job", "attested");
-            cutPower(group);
+            group.cutPower();
 
             group.start(RETURNING);
 
@@ -97,7 +101,7 @@ class PowerCutTest {
     @StdIo
     void anEmptyDiskDoesNotCountAmongTheMembersThatHaveReturned(StdErr log) throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
-            cutPower(group);
+            group.cutPower();
             group.wipe("d");
 
             group.start(RETURNING);
@@ -143,6 +147,29 @@ class PowerCutTest {
     }
 
     @Test
+    void aWitnessThatStopsWhileItIsBeingMadeAMemberIsReleasedFirst() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = witnessedGroup(3)) {
+            Path note = group.folder("w").resolve("attested");
+            disks.hang((_, file) -> file.startsWith(group.folder("w")) && !file.startsWith(note));
+            try {
+                group.stop(group.except(group.leader()).getFirst());
+                awaitTrue(() -> group.awaitRun(group.leader()).joining() != null);
+
+                group.leaving.add("w");
+
+                awaitTrue(() -> group.leads().values().stream()
+                        .anyMatch(lead -> lead.get(RestartPermit.KEY).isEmpty()));
+                assertThat(group.awaitRun(group.leader()).joining())
+                        .as("the node that is still being added")
+                        .isNotNull();
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    @Test
     @KnownIssue(
             because = "a member and a witness that are silent may be starting the catalog with an image of the other",
             failsWith = "the write of a bare majority")
@@ -169,12 +196,9 @@ class PowerCutTest {
             group.start(List.of("v", "w"));
             group.healFromNowOn();
             group.awaitMembers("a", "b", "c", "v", "w");
-            Group grown = group.awaitPermit().members();
-            awaitTrue(() -> group.names.stream()
-                    .allMatch(name -> group.standing(name)
-                            .filter(node -> node.hasStored(grown))
-                            .isPresent()));
-            cutPower(group);
+            group.awaitPermit();
+            group.awaitListStored();
+            group.cutPower();
 
             group.start(group.names);
 
@@ -191,7 +215,7 @@ class PowerCutTest {
             String absent = group.except(leader).getFirst();
             group.runningNames().forEach(group.network::leave);
             LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-            cutPower(group);
+            group.cutPower();
 
             group.start(group.except(absent));
             group.start("w");
@@ -243,6 +267,39 @@ class PowerCutTest {
     }
 
     @Test
+    @KnownIssue(
+            because = "all that could tell went back with the disks, or is away",
+            failsWith = "the write since the images")
+    void imagesOfTwoMembersAndTheWitnessDenyNothingWhileAThirdStaysAway() throws IOException {
+        try (TestGroup group = witnessedGroup(5)) {
+            // A link keeps the file's identity, as an image does.
+            Path note = Folders.list(group.folder("w").resolve("attested")).getFirst();
+            Path image = Files.createLink(root.resolve("note"), note);
+            writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
+            Folders.deleteIfExists(note.getParent());
+            Files.createDirectories(note.getParent());
+            Files.move(image, note);
+
+            group.start(RETURNING);
+
+            assertThat(group.get("job")).as("the write since the images").isEqualTo("acknowledged");
+        }
+    }
+
+    @Test
+    void aHastyRecoveryWaitsForTheMembersToStartByThemselvesAndEndsNoToken() throws IOException {
+        try (TestGroup group = witnessedGroup(5)) {
+            group.cutPower();
+            group.start(RETURNING);
+
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("needs no recovery");
+
+            assertThat(HistoryGaps.of(await(group.member(group.leader())::lead)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void aWriteToABareMajorityWaitsForAWitness() throws IOException {
         try (TestGroup group = witnessedGroup(3)) {
             String leader = group.leader();
@@ -276,7 +333,7 @@ class PowerCutTest {
         try (TestGroup group = witnessedGroup(3)) {
             group.put("job", "acknowledged");
             group.awaitCaughtUp("a");
-            cutPower(group);
+            group.cutPower();
             group.start("a");
 
             group.admin().recover(List.of(), false);
@@ -288,15 +345,10 @@ class PowerCutTest {
     /** The members c and d lag, and a and b go back to images from before the write. The witness has a backup from then too. */
     private static void writeOnlyToTwoOlderImagesAndTheAbsentMember(TestGroup group) throws IOException {
         group.backUp("w");
-        for (String name : List.of("a", "b")) {
-            group.stop(name);
-            group.backUp(name);
-            group.start(name);
-            group.names.forEach(group::awaitCaughtUp);
-        }
+        group.backUpInTurn(List.of("a", "b"));
         group.stop(List.of("c", "d"));
         group.put("job", "acknowledged");
-        cutPower(group);
+        group.cutPower();
         group.restoreAsImage("a");
         group.restoreAsImage("b");
     }
@@ -309,9 +361,5 @@ class PowerCutTest {
         assertThat(group.awaitPermit().witnesses()).hasSize(1);
         group.names.forEach(group::awaitCaughtUp);
         return group;
-    }
-
-    private static void cutPower(TestGroup group) {
-        group.stop(group.runningNames());
     }
 }

@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import java.util.stream.Collectors;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.testing.MemoryNetwork;
 
 /**
  * A seeded model of the rule in {@link RestartPermit}, with Raft's elections and lost entries, and without messages. After each acknowledgement it
  * tries every power cut: any one member is away, and any minority's worth of disks, of members or witnesses, is back at any of its earlier states.
+ * Those are never most of the named members, which come first.
  */
 class RestartPermitModelTest {
     private static final int HISTORIES = 400;
@@ -55,7 +59,7 @@ class RestartPermitModelTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 3, 1", "3, 3, 2", "3, 4, 0", "3, 5, 0", "5, 5, 1", "5, 5, 2", "5, 6, 0"})
+    @CsvSource({"3, 3, 1", "3, 3, 2", "3, 4, 1", "3, 5, 0", "3, 5, 2", "4, 4, 1", "5, 5, 1", "5, 5, 2"})
     void noFoundingWithoutAMemberLacksAnAcknowledgedWrite(int named, int members, int witnesses) {
         List<Model> runs = runs(named, members, witnesses, Flaw.NONE);
 
@@ -82,7 +86,8 @@ class RestartPermitModelTest {
 
         private final int members;
         private final int images;
-        private final int copies;
+        private final int named;
+        private final RestartPermit rule;
         private final Flaw flaw;
         private final SplittableRandom random;
 
@@ -100,8 +105,12 @@ class RestartPermitModelTest {
             this.members = members;
             this.flaw = flaw;
             this.random = random;
-            images = (named - 1) / 2;
-            copies = RestartPermit.copiesFor(named);
+            this.named = named;
+            images = members / 2;
+            Group all = new Group(namesOf(IntStream.range(0, members)).stream()
+                    .map(MemoryNetwork::peer)
+                    .toList());
+            rule = new RestartPermit("", 1, all, namesOf(IntStream.range(0, named)), List.of(), true);
             for (int node = 0; node < members + witnesses; node++) {
                 disks.add(new ArrayList<>(List.of(acknowledged)));
             }
@@ -143,12 +152,13 @@ class RestartPermitModelTest {
 
         private void replicateTo(int node) {
             Log last = log(leader);
-            if (node < members || holders(0, members) > members / 2) {
+            if (node < members || holders(0, members).size() > members / 2) {
                 store(node, last);
             }
             boolean needsMore = last.permit != Permit.ABSENT && flaw != Flaw.A_MAJORITY_IS_ENOUGH;
-            long held = holders(0, members);
-            if (held > members / 2 && (!needsMore || held + Math.min(1, holders(members, disks.size())) >= copies)) {
+            Set<String> held = holders(0, members);
+            boolean isAttested = !holders(members, disks.size()).isEmpty();
+            if (held.size() > members / 2 && (!needsMore || rule.isMetBy(held, isAttested))) {
                 acknowledged = last;
                 tryEveryPowerCut();
             }
@@ -158,6 +168,9 @@ class RestartPermitModelTest {
             Set<Integer> nodes =
                     new HashSet<>(IntStream.range(0, disks.size()).boxed().toList());
             for (Set<Integer> older : Sets.combinations(nodes, images)) {
+                if (older.stream().filter(node -> node < named).count() > named / 2) {
+                    continue;
+                }
                 List<List<Log>> choices = IntStream.range(0, disks.size())
                         .mapToObj(node -> older.contains(node) ? disks.get(node) : List.of(log(node)))
                         .toList();
@@ -187,10 +200,12 @@ class RestartPermitModelTest {
             denials += goesAhead && !best.holds(acknowledged) ? 1 : 0;
         }
 
-        private long holders(int from, int to) {
-            return IntStream.range(from, to)
-                    .filter(node -> log(node).equals(log(leader)))
-                    .count();
+        private Set<String> holders(int from, int to) {
+            return namesOf(IntStream.range(from, to).filter(node -> log(node).equals(log(leader))));
+        }
+
+        private static Set<String> namesOf(IntStream nodes) {
+            return nodes.mapToObj(node -> "n" + node).collect(Collectors.toSet());
         }
 
         private Log log(int node) {

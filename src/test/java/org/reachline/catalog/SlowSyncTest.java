@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,15 +43,37 @@ class SlowSyncTest {
             slowDown(disks);
             try {
                 group.network.isolate(leader);
-                Uninterruptibles.sleepUninterruptibly(SYNC.multipliedBy(10));
-
-                assertThat(group.except(leader))
-                        .as("a new leader")
-                        .anyMatch(name -> group.member(name).lead().isPresent());
+                awaitLeadAmong(group, group.except(leader));
             } finally {
                 disks.mend();
             }
         }
+    }
+
+    @Test
+    void theMembersElectALeaderWithSlowSyncsAfterElectionsHaveFailed(@TempDir Path root) throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            slowDown(disks);
+            try {
+                group.names.forEach(group.network::isolate);
+                Uninterruptibles.sleepUninterruptibly(SYNC.multipliedBy(8));
+                group.network.heal();
+                group.network.isolate(leader);
+
+                awaitLeadAmong(group, group.except(leader));
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    /** A vote may be split any number of times, so no count of syncs bounds an election. */
+    private static void awaitLeadAmong(TestGroup group, List<String> members) {
+        TestGroup.awaitTrue(
+                () -> members.stream().anyMatch(name -> group.member(name).lead().isPresent()));
     }
 
     private static void slowDown(FaultyDisks disks) {

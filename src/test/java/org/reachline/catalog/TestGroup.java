@@ -33,6 +33,7 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.MemoryFolder;
 import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.RestartPermit;
@@ -213,6 +214,13 @@ final class TestGroup implements AutoCloseable {
                         && leader.hasStored(leader.run().members())));
     }
 
+    /** Waits until all members have the list of themselves on their disks. */
+    void awaitListStored() {
+        Group members = awaitRun(leader()).members();
+        awaitTrue(() -> members.names().stream()
+                .allMatch(name -> standing(name).filter(node -> node.hasStored(members)).isPresent()));
+    }
+
     /** Waits until the present members may be founded without one of them. */
     RestartPermit awaitPermit() {
         return await(() -> leads().entrySet().stream()
@@ -282,6 +290,20 @@ final class TestGroup implements AutoCloseable {
                 members.stream().map(running::remove).filter(Objects::nonNull).toList();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             stopping.forEach(member -> threads.execute(member::close));
+        }
+    }
+
+    void cutPower() {
+        stop(runningNames());
+    }
+
+    /** Stops one member after the other for a backup, and waits until it is back. */
+    void backUpInTurn(List<String> members) throws IOException {
+        for (String name : members) {
+            stop(name);
+            backUp(name);
+            start(name);
+            awaitRun(leader()).members().names().forEach(this::awaitCaughtUp);
         }
     }
 

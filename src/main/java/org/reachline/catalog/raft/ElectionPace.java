@@ -64,10 +64,13 @@ final class ElectionPace {
         if (wanted.compareTo(timeout) > 0) {
             timeout = wanted;
             RaftSettings.setFirstElectionTimeout(division.getRaftServer().getProperties(), wanted);
-            isFirstElection.set(true);
         } else if (isStretched() && wanted.equals(tuning.electionTimeout())) {
             timeout = wanted;
             isFirstElection.set(false);
+        }
+        if (isStretched()) {
+            // Ratis clears it whenever the member becomes a follower, as after a split vote.
+            isFirstElection.set(true);
         }
     }
 

@@ -1,31 +1,17 @@
 package org.reachline.catalog;
 
 import com.google.common.base.Stopwatch;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
-import org.reachline.catalog.leftover.RemotePagedTable;
-import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.CopySummary;
-import org.reachline.catalog.protocol.GroupId;
-import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.Reach;
-import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
-import org.reachline.platform.transport.Transport;
 
 /** Tells a {@link Founder} when it has waited long enough for one member. For one thread. */
 final class AbsentMember {
     /** By default about 10 s. Machines that start together mostly answer within that of each other. */
     private static final int TIMEOUTS_AWAITED = 8;
-
 
     private final MemberTuning tuning;
     private final Stopwatch unchanged = Stopwatch.createStarted();
@@ -72,5 +58,4 @@ final class AbsentMember {
     boolean isAwaited() {
         return isOnlyOne;
     }
-
 }

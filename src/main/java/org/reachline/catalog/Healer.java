@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -134,7 +132,8 @@ final class Healer {
     private synchronized void step(Catalog.Workers latest) throws IOException {
         wellFor.keySet().retainAll(Set.copyOf(latest.well()));
         latest.well().forEach(worker -> wellFor.computeIfAbsent(worker, _ -> Stopwatch.createStarted()));
-        Optional<Group> settled = replica.settledMembers().filter(_ -> replica.glance().joining() == null);
+        Optional<Group> settled =
+                replica.settledMembers().filter(_ -> replica.glance().joining() == null);
         Group members = settled.orElseGet(replica::members);
         MemberPlan plan = planFor(members, latest);
         // Once its last witness has gone, a bare majority could neither write nor end the permit.
@@ -152,8 +151,7 @@ final class Healer {
         if (change.isPresent() && isListStored(members)) {
             make(change.get(), members, plan.appointments());
         } else if (change.isEmpty()) {
-            permits.review(members, plan, replica.reach())
-                    .forEach(worker -> passOver(worker.name()));
+            permits.review(members, plan, replica.reach()).forEach(worker -> passOver(worker.name()));
         }
     }
 

@@ -52,7 +52,8 @@ final class PermitKeeper {
         }
         List<Peer> wanted = plan.witnesses().stream().limit(WITNESSES).toList();
         if (present()
-                .filter(permit -> permit.allowsFoundingOf(members) && permit.named().equals(plan.namedIfAllPresent()))
+                .filter(permit ->
+                        permit.allowsFoundingOf(members) && permit.named().equals(plan.namedIfAllPresent()))
                 .filter(permit -> !permit.witnesses().isEmpty() || plan.needsNoWitness())
                 .filter(permit -> permit.witnesses().size() >= wanted.size() && allAnswer(permit))
                 .isPresent()) {

@@ -4,11 +4,11 @@ import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.raft.Replica;
@@ -36,7 +36,8 @@ record PermitQuorum(Transport transport, Replica replica, String catalogId, Dura
         Stopwatch time = Stopwatch.createStarted();
         boolean hearsEnough = permit.isMetBy(namesOf(permit, member -> replica.hears(member.name())), false);
         Duration askAt = hearsEnough ? WAIT_FOR_MEMBERS : Duration.ZERO;
-        Predicate<Peer> hasSynced = member -> replica.hasSyncedOn(member, reach.position().index());
+        Predicate<Peer> hasSynced =
+                member -> replica.hasSyncedOn(member, reach.position().index());
         while (!permit.isMetBy(namesOf(permit, hasSynced), attested.get())) {
             if (!leads(term) || time.elapsed().compareTo(patience) > 0) {
                 throw new IOException("a write needs %d of the members %s, or one fewer and one of the witnesses %s"
@@ -58,7 +59,10 @@ record PermitQuorum(Transport transport, Replica replica, String catalogId, Dura
     }
 
     private static Set<String> namesOf(RestartPermit permit, Predicate<Peer> wanted) {
-        return permit.members().members().stream().filter(wanted).map(Peer::name).collect(Collectors.toSet());
+        return permit.members().members().stream()
+                .filter(wanted)
+                .map(Peer::name)
+                .collect(Collectors.toSet());
     }
 
     private boolean leads(long term) {

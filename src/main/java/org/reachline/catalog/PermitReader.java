@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -13,11 +12,9 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Holding;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Reach;
 import org.reachline.catalog.protocol.RestartPermit;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 

@@ -23,8 +23,6 @@ import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
@@ -33,6 +31,8 @@ import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of {@code catalog recover}. It only hands out a list of members with a new {@link Lineage}, and waits: they found a group as after any

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
-import org.reachline.testing.KnownIssue;
 import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.testing.KnownIssue;
 
 /** The named members a, b and c have grown by the workers v and w. The worker x, if there is one, is the witness. */
 class GrownCatalogTest {

@@ -1,14 +1,13 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.reachline.platform.store.Folders;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,9 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.RestartPermit;
+import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryNetwork;

@@ -72,8 +72,8 @@ class SlowSyncTest {
 
     /** A vote may be split any number of times, so no count of syncs bounds an election. */
     private static void awaitLeadAmong(TestGroup group, List<String> members) {
-        TestGroup.awaitTrue(
-                () -> members.stream().anyMatch(name -> group.member(name).lead().isPresent()));
+        TestGroup.awaitTrue(() ->
+                members.stream().anyMatch(name -> group.member(name).lead().isPresent()));
     }
 
     private static void slowDown(FaultyDisks disks) {

@@ -218,7 +218,8 @@ final class TestGroup implements AutoCloseable {
     void awaitListStored() {
         Group members = awaitRun(leader()).members();
         awaitTrue(() -> members.names().stream()
-                .allMatch(name -> standing(name).filter(node -> node.hasStored(members)).isPresent()));
+                .allMatch(name ->
+                        standing(name).filter(node -> node.hasStored(members)).isPresent()));
     }
 
     /** Waits until the present members may be founded without one of them. */

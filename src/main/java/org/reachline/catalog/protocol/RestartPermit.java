@@ -29,8 +29,7 @@ public record RestartPermit(
 
     /** Reads the value of {@link #KEY}, unless it is absent or void. */
     public static Optional<RestartPermit> of(Optional<byte[]> value, String catalogId) {
-        return value.map(RestartPermit::read)
-                .filter(permit -> permit.catalogId.equals(catalogId));
+        return value.map(RestartPermit::read).filter(permit -> permit.catalogId.equals(catalogId));
     }
 
     /** Reads a value of {@link #KEY}, whichever catalog it is of. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -49,14 +51,20 @@ final class RemoteJobService implements JobService {
 
     private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(10);
 
-    private static final Duration LOOK_AT_LEADER = Duration.ofMillis(200);
-    private static final int TRIES_AT_SUCCESSOR = 6;
+    private static final Duration LOOK_AT_LEADER = Duration.ofMillis(100);
+
+    /** Outlasts an election, and the moment that a new leader needs before it serves. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(3);
 
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
     private final Predicate<String> catalogIds;
     private final Supplier<List<Peer>> members;
     private final Semaphore largeResults;
+
+    /** Runs from the first of the latest calls that have all found no leader. */
+    private final AtomicReference<@Nullable Stopwatch> leaderless;
+
     private final UnaryOperator<ClientRequest> asCaller;
 
     RemoteJobService(
@@ -64,7 +72,14 @@ final class RemoteJobService implements JobService {
             Supplier<Optional<Peer>> leader,
             Predicate<String> catalogIds,
             Supplier<List<Peer>> members) {
-        this(transport, leader, catalogIds, members, new Semaphore(LARGE_RESULTS, true), UnaryOperator.identity());
+        this(
+                transport,
+                leader,
+                catalogIds,
+                members,
+                new Semaphore(LARGE_RESULTS, true),
+                new AtomicReference<>(),
+                UnaryOperator.identity());
     }
 
     private RemoteJobService(
@@ -73,12 +88,14 @@ final class RemoteJobService implements JobService {
             Predicate<String> catalogIds,
             Supplier<List<Peer>> members,
             Semaphore largeResults,
+            AtomicReference<@Nullable Stopwatch> leaderless,
             UnaryOperator<ClientRequest> asCaller) {
         this.transport = transport;
         this.leader = leader;
         this.catalogIds = catalogIds;
         this.members = members;
         this.largeResults = largeResults;
+        this.leaderless = leaderless;
         this.asCaller = asCaller;
     }
 
@@ -100,6 +117,7 @@ final class RemoteJobService implements JobService {
                 catalogIds,
                 members,
                 largeResults,
+                leaderless,
                 request -> new ClientRequest.WithToken(digest, request));
     }
 
@@ -175,12 +193,8 @@ final class RemoteJobService implements JobService {
         return call(new ClientRequest.GetNodeToDrain(name), ClusterStatus.NodeStatus.class)
                 .thenCompose(node -> {
                     // Until the leader knows, it may give more work to a node that is empty.
-                    return sendTo(
-                                    node.peer(),
-                                    "the node",
-                                    new ClientRequest.Drain(),
-                                    Duration.ZERO,
-                                    response -> response.value(Boolean.class))
+                    return sendTo(node.peer(), "the node", new ClientRequest.Drain(), Duration.ZERO)
+                            .thenApply(response -> response.value(Boolean.class))
                             .thenApply(empty -> empty && node.draining() && node.busyThreads() == 0);
                 });
     }
@@ -237,26 +251,47 @@ final class RemoteJobService implements JobService {
     }
 
     private <T> CompletableFuture<T> send(ClientRequest request, Duration wait, Function<Response, T> decoder) {
-        Optional<Peer> to = leader.get();
-        if (to.isEmpty()) {
-            return CompletableFuture.failedFuture(
-                    new UnavailableException("the catalog has no leader; a majority of its members must be up"));
-        }
-        CompletableFuture<T> reply = sendTo(to.get(), "the leader", request, wait, decoder);
-        // A leader that stands still keeps its links open. Every request is safe to repeat, so its successor is asked.
-        CompletableFuture<Boolean> replaced = reply.handle((_, _) -> false);
-        noteReplacement(to.get(), replaced);
-        return replaced.thenCompose(
-                again -> again ? askSuccessor(request, wait, TRIES_AT_SUCCESSOR).thenApply(decoder) : reply);
+        return askLeader(request, wait, Stopwatch.createUnstarted()).thenApplyAsync(decoder, DECODERS);
     }
 
-    /** A leader that has just been elected serves only after a moment. */
-    private CompletableFuture<Response> askSuccessor(ClientRequest request, Duration wait, int tries) {
-        return send(request, wait, response -> response)
-                .thenCompose(response -> response.kind() == Response.Kind.UNAVAILABLE && tries > 1
-                        ? CompletableFuture.supplyAsync(() -> tries - 1, ThreadPools.delaying(LOOK_AT_LEADER))
-                                .thenCompose(left -> askSuccessor(request, wait, left))
-                        : CompletableFuture.completedFuture(response));
+    /**
+     * Holds a call through a change of leader, since no other member could serve it sooner. Every request is safe to repeat.
+     *
+     * @param held runs from when the call first found no leader that serves
+     */
+    private CompletableFuture<Response> askLeader(ClientRequest request, Duration wait, Stopwatch held) {
+        Optional<Peer> to = leader.get();
+        if (to.isEmpty()) {
+            // Where no leader has come for long, this member may be cut off, and the client should try the next at
+            // once.
+            return leaderless
+                                    .updateAndGet(since -> since == null ? Stopwatch.createStarted() : since)
+                                    .elapsed()
+                                    .compareTo(LONGEST_HOLD)
+                            < 0
+                    ? askAgain(request, wait, held)
+                    : CompletableFuture.failedFuture(new UnavailableException(
+                            "the catalog has no leader; a majority of its members must be up"));
+        }
+        leaderless.set(null);
+        CompletableFuture<Response> reply = sendTo(to.get(), "the leader", request, wait);
+        // A leader that stands still keeps its links open.
+        CompletableFuture<Boolean> replaced = reply.handle((_, _) -> false);
+        noteReplacement(to.get(), replaced);
+        return replaced.thenCompose(again -> again
+                ? askLeader(request, wait, held)
+                : reply.thenCompose(response -> response.kind() == Response.Kind.NOT_LEADING
+                                && held.elapsed().compareTo(LONGEST_HOLD) < 0
+                        ? askAgain(request, wait, held)
+                        : reply));
+    }
+
+    private CompletableFuture<Response> askAgain(ClientRequest request, Duration wait, Stopwatch held) {
+        if (!held.isRunning()) {
+            held.start();
+        }
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(again -> askLeader(again, wait, held), ThreadPools.delaying(LOOK_AT_LEADER));
     }
 
     private void noteReplacement(Peer asked, CompletableFuture<Boolean> replaced) {
@@ -272,13 +307,12 @@ final class RemoteJobService implements JobService {
         });
     }
 
-    private <T> CompletableFuture<T> sendTo(
-            Peer to, String role, ClientRequest request, Duration wait, Function<Response, T> decoder) {
+    private CompletableFuture<Response> sendTo(Peer to, String role, ClientRequest request, Duration wait) {
         return transport
                 .call(to, Topic.SCHEDULE, Cbor.write(request), wait.plus(RequestServer.TIME_LIMIT))
                 .exceptionally(_ -> {
                     throw new UnavailableException(role + " " + to.name() + " does not answer");
                 })
-                .thenApplyAsync(bytes -> decoder.apply(Cbor.read(bytes, Response.class)), DECODERS);
+                .thenApplyAsync(bytes -> Cbor.read(bytes, Response.class), DECODERS);
     }
 }

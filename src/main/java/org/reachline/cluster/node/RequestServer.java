@@ -116,6 +116,6 @@ final class RequestServer {
     }
 
     private Roles.Term term() {
-        return roles.term().orElseThrow(() -> new UnavailableException("the cluster is choosing a leader"));
+        return roles.term().orElseThrow(Response.NotLeadingException::new);
     }
 }

@@ -25,7 +25,13 @@ record Response(Kind kind, byte[] body) {
         HELD_BACK,
         MISSING_PARTS,
         UNKNOWN_JOB,
-        UNAVAILABLE
+        UNAVAILABLE,
+        NOT_LEADING
+    }
+
+    /** Is thrown by a node that does not serve as the leader yet, or no longer. */
+    static final class NotLeadingException extends RuntimeException {
+        private static final long serialVersionUID = 1;
     }
 
     static Response of(Object value) {
@@ -40,6 +46,7 @@ record Response(Kind kind, byte[] body) {
                 new Response(Kind.FORBIDDEN, Cbor.write(String.valueOf(forbidden.getMessage())));
             case RefusedException refused ->
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
+            case NotLeadingException _ -> new Response(Kind.NOT_LEADING, new byte[0]);
             case EndedTokenException _ -> new Response(Kind.ENDED_TOKEN, new byte[0]);
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
             case UnknownJobException unknown ->
@@ -66,6 +73,7 @@ record Response(Kind kind, byte[] body) {
             case CONFLICT -> throw new ConflictException(Cbor.read(body, String.class));
             case FORBIDDEN -> throw new ForbiddenException(Cbor.read(body, String.class));
             case ENDED_TOKEN -> throw new EndedTokenException();
+            case NOT_LEADING -> throw new UnavailableException("the cluster is choosing a leader");
             case HELD_BACK -> throw new UnavailableException("this node is busy with other results");
             case MISSING_PARTS -> throw new MissingPartsException(List.of(Cbor.read(body, String[].class)));
             case UNKNOWN_JOB -> throw UnknownJobException.asTold("", Cbor.read(body, String.class));

@@ -17,10 +17,12 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -156,24 +158,42 @@ final class Failover implements AutoCloseable {
                 .toList();
     }
 
-    private HttpResponse<byte[]> sendTo(
-            Peer member, String path, String key, byte @Nullable [] body, Duration wait, Duration timeout)
-            throws IOException, TimeoutException {
+    private HttpRequest.Builder requestTo(Peer member, String path) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret())
                 // Without these, the gate would take this for an earlier release's command.
                 .header("User-Agent", "reachline")
                 .header("Accept", "*/*");
-        if (!cluster.catalogId().isEmpty()) {
-            request.header(Gate.CATALOG_HEADER, cluster.catalogId());
+        return cluster.catalogId().isEmpty() ? request : request.header(Gate.CATALOG_HEADER, cluster.catalogId());
+    }
+
+    /** Only a member that has not failed may take over, and only at a call's first try, so that busy members do not keep passing it on. */
+    private CompletableFuture<Boolean> probeAnotherThan(Peer member, Duration timeout) {
+        Optional<Peer> other = nextOrder().stream()
+                .filter(node -> !node.equals(member) && !failed.contains(node) && timeout.equals(FIRST_TIMEOUT))
+                .findFirst();
+        try {
+            return other.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : MemberCall.probe(
+                            http, requestTo(other.get(), ApiRoutes.ALIVE).build());
+        } catch (IOException _) {
+            return CompletableFuture.completedFuture(false);
         }
+    }
+
+    private HttpResponse<byte[]> sendTo(
+            Peer member, String path, String key, byte @Nullable [] body, Duration wait, Duration timeout)
+            throws IOException, TimeoutException {
+        HttpRequest.Builder request = requestTo(member, path);
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE)
                     .header(TokenRoutes.REQUEST_KEY, key)
                     .POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         Stopwatch watch = Stopwatch.createStarted();
-        HttpResponse<byte[]> response = new MemberCall(http, request.build()).complete(wait, timeout);
+        HttpResponse<byte[]> response =
+                new MemberCall(http, request.build(), () -> probeAnotherThan(member, timeout)).complete(wait, timeout);
         response.headers().firstValue(KnownMembers.HEADER).ifPresent(header -> known.learn(member, header));
         if (watch.elapsed().compareTo(wait.plus(LATE)) > 0) {
             late.add(member);

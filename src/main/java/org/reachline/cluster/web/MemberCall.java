@@ -10,14 +10,14 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.reachline.platform.concurrent.AwakeClock;
 import org.reachline.platform.concurrent.Completions;
 
 /**
  * One request to one member. It may take as long as its bytes need on a slow link, provided that the member shows that
- * it is alive by answering small requests meanwhile. One thread uses it.
+ * it is alive by answering small requests meanwhile. A small call is given up sooner if another member answers a later one first. One thread uses it.
  */
 final class MemberCall {
     private static final Duration BETWEEN_PROBES = Duration.ofSeconds(1);
@@ -27,11 +27,21 @@ final class MemberCall {
 
     private static final int LEAST_BYTES_A_SECOND = 1 << 10;
 
+    /** A member that has let a small request wait so long is compared with another. */
+    private static final Duration LATE = Duration.ofMillis(300);
+
+    /** A larger request is not given up for a member that is only quicker, since it would have to be sent again. */
+    private static final int MOST_BYTES_TO_RESEND = 256 << 10;
+
     private final HttpClient http;
     private final HttpRequest request;
     private final ByteArrayOutputStream received = new ByteArrayOutputStream();
 
-    MemberCall(HttpClient http, HttpRequest request) {
+    /** Tells whether there is a member that could take this call instead, and answers a small request. */
+    private final Supplier<CompletableFuture<Boolean>> isOtherAlive;
+
+    MemberCall(HttpClient http, HttpRequest request, Supplier<CompletableFuture<Boolean>> isOtherAlive) {
+        this.isOtherAlive = isOtherAlive;
         this.http = http;
         this.request = request;
     }
@@ -54,12 +64,11 @@ final class MemberCall {
                                 bytes -> bytes.ifPresent(received::writeBytes)),
                         _ -> received.toByteArray()));
         try {
-            for (Duration pause = wait.plus(BETWEEN_PROBES);
-                    !Completions.endsWithin(reply, pause);
-                    pause = BETWEEN_PROBES) {
+            for (Duration pause = LATE; !Completions.endsWithin(reply, pause); pause = BETWEEN_PROBES) {
                 Duration limit = wait.plus(LONGEST_WITHOUT_BYTES)
                         .plusSeconds((sentBytes + received.size()) / LEAST_BYTES_A_SECOND);
-                if (watch.elapsed().compareTo(limit) > 0 || !showsLife(reply, probeTimeout)) {
+                if (watch.elapsed().compareTo(limit) > 0
+                        || !showsLife(reply, probeTimeout, sentBytes <= MOST_BYTES_TO_RESEND)) {
                     throw new TimeoutException();
                 }
             }
@@ -71,21 +80,34 @@ final class MemberCall {
         }
     }
 
-    private boolean showsLife(CompletableFuture<?> reply, Duration timeout) {
-        int receivedBefore = received.size();
-        CompletableFuture<HttpResponse<Void>> probe = http.sendAsync(
+    /** Completes with whether the member that a request is for answers a small one. */
+    static CompletableFuture<Boolean> probe(HttpClient http, HttpRequest request) {
+        CompletableFuture<HttpResponse<Void>> sent = http.sendAsync(
                 HttpRequest.newBuilder(request, (name, _) -> !name.equals(Header.CONTENT_TYPE))
                         .uri(request.uri().resolve(ApiRoutes.ALIVE))
                         .GET()
                         .build(),
                 HttpResponse.BodyHandlers.discarding());
+        // Cancelling a stage of this client's future ends the request.
+        return sent.handle((response, failure) -> failure == null && !Failover.isProxyFailure(response.statusCode()));
+    }
+
+    private boolean showsLife(CompletableFuture<?> reply, Duration timeout, boolean mayGiveWay) {
+        int receivedBefore = received.size();
+        CompletableFuture<Boolean> probe = probe(http, request);
+        CompletableFuture<Boolean> other = new CompletableFuture<>();
         try {
-            boolean answered = Completions.endsWithin(CompletableFuture.anyOf(reply, probe), timeout)
-                    && probe.state() == Future.State.SUCCESS
-                    && !Failover.isProxyFailure(probe.resultNow().statusCode());
-            return reply.isDone() || answered || received.size() > receivedBefore;
+            CompletableFuture<?> sign = CompletableFuture.anyOf(reply, probe);
+            if (!Completions.endsWithin(sign, LATE)) {
+                other = mayGiveWay ? isOtherAlive.get() : other;
+                CompletableFuture<?> overtaken = other.thenCompose(
+                        alive -> alive ? CompletableFuture.completedFuture(true) : new CompletableFuture<>());
+                var _ = Completions.endsWithin(CompletableFuture.anyOf(sign, overtaken), timeout.minus(LATE));
+            }
+            return reply.isDone() || probe.getNow(false) || received.size() > receivedBefore;
         } finally {
             probe.cancel(true);
+            other.cancel(true);
         }
     }
 }

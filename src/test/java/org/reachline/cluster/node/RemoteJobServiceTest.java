@@ -1,6 +1,7 @@
 package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,34 @@ class RemoteJobServiceTest {
     }
 
     @Test
+    void aCallThatArrivesDuringAnElectionIsHeldForTheNewLeader() {
+        AtomicInteger looks = new AtomicInteger();
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            network.join("elected")
+                    .serve(Topic.SCHEDULE, _ -> CompletableFuture.completedFuture(Cbor.write(Response.of("served"))));
+            JobService jobs = new RemoteJobService(
+                    network.join("member"),
+                    () -> Optional.of(MemoryNetwork.peer("elected")).filter(_ -> looks.incrementAndGet() > 1),
+                    String::isEmpty,
+                    List::of);
+
+            assertThat(jobs.metrics().join()).isEqualTo("served");
+        }
+    }
+
+    @Test
+    void aMemberThatHasLongBeenWithoutALeaderHoldsNoCall() {
+        try (MemoryNetwork network = new MemoryNetwork()) {
+            JobService jobs = new RemoteJobService(network.join("member"), Optional::empty, String::isEmpty, List::of);
+
+            assertThatThrownBy(jobs.metrics()::join).hasCauseInstanceOf(UnavailableException.class);
+
+            assertThat(jobs.withToken("digest").metrics().handle((_, failure) -> failure))
+                    .isCompletedWithValueMatching(failure -> failure.getCause() instanceof UnavailableException);
+        }
+    }
+
+    @Test
     void aCallToALeaderThatStandsStillGoesToItsSuccessorOnceThatServes() {
         AtomicReference<String> leader = new AtomicReference<>("paused");
         AtomicInteger asked = new AtomicInteger();
@@ -62,7 +91,7 @@ class RemoteJobServiceTest {
                             Topic.SCHEDULE,
                             _ -> CompletableFuture.completedFuture(Cbor.write(
                                     asked.incrementAndGet() < 3
-                                            ? Response.ofFailure(new UnavailableException("choosing a leader"))
+                                            ? Response.ofFailure(new Response.NotLeadingException())
                                             : Response.of("served"))));
             JobService jobs = new RemoteJobService(
                     network.join("member"),

@@ -2,6 +2,7 @@ package org.reachline.cluster.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.primitives.Bytes;
 import io.javalin.Javalin;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -386,6 +388,21 @@ class ClusterClientTest {
         try (ClusterClient client = client(
                 CREDENTIALS, System::nanoTime, serve(members.get(0)), serve(members.get(1)), serve(members.get(2)))) {
             assertThat(client.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
+        }
+    }
+
+    @Test
+    void aMemberIsLeftWithoutATimeoutOnceAnotherAnswersALaterQuestionFirst() throws IOException {
+        try (ServerSocket paused = listen();
+                HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + paused.getLocalPort() + "/"))
+                    .build();
+            MemberCall call = new MemberCall(http, request, () -> CompletableFuture.completedFuture(true));
+
+            assertTimeoutPreemptively(
+                    Duration.ofMinutes(1),
+                    () -> assertThatThrownBy(() -> call.complete(Duration.ofHours(1), Duration.ofHours(1)))
+                            .isInstanceOf(TimeoutException.class));
         }
     }
 

@@ -32,6 +32,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Where the night's gain comes from](where-the-nights-gain-comes-from.md)
 - [What a night spends beside composing](a-nights-overheads.md)
 - [Verdicts before counts](verdicts-before-counts.md)
+- [Deciders beside a count](deciders-beside-a-count.md)
 - [Exporting graphs](exporting-graphs.md)
 - [The graph in parts](graph-in-parts.md)
 - [Exporting in blocks](exporting-in-blocks.md)

@@ -37,6 +37,11 @@ public interface TaskRunner {
         throw new UnsupportedOperationException("it has no deciders");
     }
 
+    /** Does the same, but the deciders give up once they have found no verdict for a while. */
+    default TaskRun tryDeciding(ParsedModel model, CheckOptions options) {
+        return decide(model, options);
+    }
+
     /** Starts a few random walks on a whole model, as a task so short that it passes the deciders of other jobs. It answers as those do. */
     default Optional<TaskRun> walkBriefly(ParsedModel model, CheckOptions options) {
         return Optional.empty();

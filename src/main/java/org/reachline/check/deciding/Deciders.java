@@ -53,6 +53,9 @@ public final class Deciders {
     /** A later check may have more cores, so a cut-off is not final. */
     private static final Duration CUT_OFF_REMEMBERED = Duration.ofDays(1);
 
+    /** In processor time. The proofs of a large line find a verdict at least every 3 s (journal/deciders-beside-a-count.md). */
+    private static final Duration LEAST_FRUITLESS_WORK = Duration.ofSeconds(5);
+
     record CutOff(long epochMillis, Decisions decisions) {}
 
     private final List<Decider> inOrder;
@@ -109,10 +112,13 @@ public final class Deciders {
     }
 
     /** Starts on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member.
-     * With {@link CheckOptions#failFast} it only walks briefly. */
+     * With {@link CheckOptions#failFast} it only walks briefly, and with {@link CheckOptions#verdictsOnly} it ends once it stops finding verdicts. */
     public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
         DecidingRun run = new DecidingRun(
                 options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
+        if (options.verdictsOnly()) {
+            run.giveUpWhenFruitless(LEAST_FRUITLESS_WORK);
+        }
         threads.execute(() -> run.complete(() -> JobBudget.ofTask(model).call(() -> answer(model, options, run))));
         return run;
     }

@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ final class DecidingRun implements TaskRun {
 
     private static final int MOST_USEFUL_CORES = 32;
 
+    /** How often a run that may give up looks at its progress. */
+    private static final long LOOK_MILLIS = 100;
+
     private final List<Decider> deciders;
     private final Store store;
     private final MemoryPool pool;
@@ -52,6 +57,10 @@ final class DecidingRun implements TaskRun {
     private volatile MemoryAccount memory;
     private volatile int cores;
     private volatile boolean cancelled;
+    private volatile boolean givenUp;
+
+    /** Whether the board has had a ruling since the last look at the run's progress. */
+    private final AtomicBoolean ruled = new AtomicBoolean();
 
     /** Whether no decider was cut short by a limit or a defect. Only the deciding thread uses it. */
     private boolean whole = true;
@@ -64,6 +73,20 @@ final class DecidingRun implements TaskRun {
         this.pool = pool;
         memory = new MemoryAccount(pool);
         cores = Math.max(1, members.getFirst().threads());
+    }
+
+    /** Has it answer with what it knows, once it has had no ruling for some processor time, and for as long as it worked before that. */
+    void giveUpWhenFruitless(Duration least) {
+        watchFruits(least.toMillis(), 0);
+    }
+
+    /** @param fruitfulMillis its processor time when a ruling was last seen */
+    private void watchFruits(long leastMillis, long fruitfulMillis) {
+        givenUp = meter.millis() - fruitfulMillis > Math.max(leastMillis, fruitfulMillis);
+        if (!givenUp && !answer.isDone()) {
+            CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> watchFruits(leastMillis, ruled.getAndSet(false) ? meter.millis() : fruitfulMillis));
+        }
     }
 
     /** Does the run's work on the calling thread. */
@@ -81,7 +104,10 @@ final class DecidingRun implements TaskRun {
      * the store keep what a crowded node could decide as all that can be decided.
      */
     Decisions decide(ModelQuestions questions) {
-        Board posted = new Board(questions, () -> changed.set(true));
+        Board posted = new Board(questions, () -> {
+            changed.set(true);
+            ruled.set(true);
+        });
         board = posted;
         Throwable shortage = null;
         for (Decider decider : deciders) {
@@ -89,10 +115,14 @@ final class DecidingRun implements TaskRun {
             inherited.forEach(earlier -> earlier.postRunsTo(posted));
             try (MemoryAccount own = new MemoryAccount(pool)) {
                 memory = own;
-                decider.decide(posted, new Resources(() -> cores, own, store, meter));
+                Interruption.run(
+                        () -> givenUp, () -> decider.decide(posted, new Resources(() -> cores, own, store, meter)));
                 shortage = own.familyRefusal().map(Throwable.class::cast).orElse(shortage);
             } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
                 Interruption.poll();
+                if (givenUp && failure instanceof CancellationException) {
+                    break;
+                }
                 Defects.note("a decider", failure);
                 whole &= Failures.hasReason(failure, NoVerdictException.Reason.OVER_BUDGET);
                 shortage = Failures.isOutOfMemory(failure) ? failure : shortage;
@@ -101,11 +131,11 @@ final class DecidingRun implements TaskRun {
         }
         inherited.forEach(earlier -> earlier.postTo(posted));
         changed.set(true);
-        if (shortage != null && !posted.isDecided()) {
+        if (shortage != null && !givenUp && !posted.isDecided()) {
             copyBoard(posted);
             throw (NoVerdictException) Failures.cause(shortage);
         }
-        whole &= !posted.isContradicted();
+        whole &= !givenUp && !posted.isContradicted();
         return Decisions.of(posted);
     }
 

@@ -13,7 +13,15 @@ public final class QuickCounts {
     /** Clocks that count no further do not multiply the states much, so composition often answers however large the net is. */
     private static final long SHORT_DELAY = 20;
 
+    /** Two seconds in milliseconds, or over three minutes in tenths. */
+    private static final long LONG_DELAY = 2_000;
+
     private QuickCounts() {}
+
+    /** Whether it looks like a line in milliseconds, whose count is often out of reach. */
+    public static boolean areUnlikely(Model model) {
+        return !isSmall(model) && longestDelay(model) / TimeScale.of(model).unit() >= LONG_DELAY;
+    }
 
     public static boolean areLikely(Model model) {
         return isSmall(model) || longestDelay(model) / TimeScale.of(model).unit() <= SHORT_DELAY;

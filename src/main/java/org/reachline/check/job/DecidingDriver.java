@@ -17,15 +17,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
 import org.reachline.check.Findings;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
-import org.reachline.check.Source;
 import org.reachline.check.Status;
-import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.deciding.QuickCounts;
 import org.reachline.decide.Board;
@@ -38,7 +35,6 @@ import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.VerdictsSoFar;
 import org.reachline.platform.concurrent.Interruption;
-import org.reachline.platform.failure.OptionalWork;
 import org.reachline.states.symbolic.ExactLoop;
 
 /**
@@ -46,12 +42,16 @@ import org.reachline.states.symbolic.ExactLoop;
  * executor, and it holds no thread while it waits.
  *
  * <p>Where counts are asked for, the count starts at once. The deciders follow only if it lasts, and on cores that nothing else wants,
- * until the count has proved long or has met a limit. Under a short time limit they go first instead. Where only verdicts are asked for,
+ * until the count has proved long or has met a limit. Unless it is likely out of reach, they first have only a trial, which ends once they
+ * stop finding verdicts. Under a short time limit they go first instead. Where only verdicts are asked for,
  * the deciders start at once, and a count follows for what they leave open. A model that may be quick to count has both from the start.
  */
 final class DecidingDriver implements Job {
     /** Most counts are over by then. */
     private static final long COUNTS_HEAD_START_MILLIS = 5_000;
+
+    /** Beside a count that has lasted so long, even deciders that find nothing add little. */
+    private static final long LONG_COUNT_MILLIS = 300_000;
 
     /** A count has this part of a time limit before the deciders compete with it. */
     private static final int TIME_LIMIT_PER_HEAD_START = 4;
@@ -74,8 +74,6 @@ final class DecidingDriver implements Job {
     /** A result that is ready waits no longer for the store. */
     private static final long STORE_PATIENCE_MILLIS = 5_000;
 
-    private static final long LOOK_MILLIS = 200;
-
     /** Past the time limit, the replays of a result's traces have this long. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -85,16 +83,14 @@ final class DecidingDriver implements Job {
     private final TaskRunner runner;
     private final Executor executor;
     private final Executor steps;
-    private final Consumer<VerdictsSoFar> watcher;
+    private final JobDeciders deciders;
     private final Duration patience;
     private final Stopwatch age = Stopwatch.createStarted();
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    /** Each is null until it has started. */
+    /** Null until it has started. */
     private volatile @Nullable JobDriver count;
 
-    private volatile @Nullable TaskRun deciding;
-    private volatile @Nullable TaskRun walking;
     private volatile boolean ranOutOfHeap;
 
     // Only steps use the rest.
@@ -106,15 +102,10 @@ final class DecidingDriver implements Job {
     /** What a focused count has established, once a whole count has taken its place. */
     private @Nullable PartialCount focused;
 
-    private boolean decidersEnded;
-    private boolean heardOfDeciders;
-    private boolean heardOfWalks;
-    private boolean fromStore;
     private boolean soughtStoredProofs;
     private boolean outOfTime;
     private boolean hasFocused;
     private boolean runningOutOfPatience;
-    private @Nullable VerdictsSoFar shown;
 
     DecidingDriver(
             JobLabel label,
@@ -128,46 +119,56 @@ final class DecidingDriver implements Job {
         this.parsed = parsed;
         this.options = options;
         this.runner = runner;
-        this.watcher = watcher;
         this.patience = patience;
         this.executor = executor;
         steps = MoreExecutors.newSequentialExecutor(executor);
         board = Suppliers.memoize(() -> new Board(new ModelQuestions(parsed)));
+        deciders = new JobDeciders(parsed, options, runner, board, this::step, watcher);
     }
 
     void start() {
-        var _ = result.thenRun(this::withdraw);
+        var _ = result.thenRun(deciders::withdraw);
         if (!mayDecide()) {
             startCount(false);
             return;
         }
+        deciders.whenFirstHeardOf(() -> after(patience.toMillis(), this::countBesideSlowDeciders));
         long limitMillis =
                 options.timeLimitMillis() > 0 ? label.millisLeftOf(options.timeLimitMillis()) : Long.MAX_VALUE;
         if (options.verdictsOnly()) {
             step(() -> {
-                needDeciders();
+                deciders.need();
                 if (QuickCounts.areLikely(parsed.model())) {
                     startCount(false);
                 } else {
-                    after(QUEUED_MILLIS, this::walkIfQueued);
+                    after(QUEUED_MILLIS, deciders::walkIfQueued);
                 }
             });
         } else if (limitMillis <= SHORT_LIMIT_MILLIS && !QuickCounts.areLikely(parsed.model())) {
             step(() -> {
-                needDeciders();
+                deciders.need();
                 startCount(true);
             });
             after(limitMillis / 2, () -> startCount(false));
         } else {
             startCount(false);
-            // Whoever waits for the first finding gets it sooner from a walk than from a count that has lasted so long.
-            after(
-                    Math.min(COUNTS_HEAD_START_MILLIS, limitMillis / TIME_LIMIT_PER_HEAD_START),
-                    options.failFast() ? this::needDeciders : this::startDeciders);
+            after(Math.min(COUNTS_HEAD_START_MILLIS, limitMillis / TIME_LIMIT_PER_HEAD_START), this::joinCount);
         }
         if (options.timeLimitMillis() > 0) {
-            after(limitMillis / TIME_LIMIT_PER_HEAD_START, this::needDeciders);
+            after(limitMillis / TIME_LIMIT_PER_HEAD_START, deciders::need);
             after(limitMillis, () -> outOfTime = true);
+        }
+    }
+
+    private void joinCount() {
+        if (options.failFast()) {
+            // Whoever waits for the first finding gets it sooner from a walk than from a count that has lasted so long.
+            deciders.need();
+        } else if (options.method() == CheckOptions.Method.AUTO && QuickCounts.areUnlikely(parsed.model())) {
+            deciders.start();
+        } else {
+            deciders.startTrial();
+            after(LONG_COUNT_MILLIS, deciders::start);
         }
     }
 
@@ -223,15 +224,16 @@ final class DecidingDriver implements Job {
             return;
         }
         JobLabel timed = label.havingSpent(label.spent().plus(age.elapsed()));
-        CountFocus focus = options.verdictsOnly() && heardOfDeciders && !hasFocused
+        CountFocus focus = options.verdictsOnly() && deciders.areHeardOf() && !hasFocused
                 ? CountFocus.onWhatIsOpen(board.get()).orElse(null)
                 : null;
         hasFocused |= focus != null;
         JobDriver started = JobDriver.start(timed, parsed, options, runner, executor, focus, speculative);
         count = started;
-        withdrawIfEnded();
+        var _ = result.thenRun(started::cancel);
         var _ = started.result().thenAccept(ended -> {
-            if (!mayDecide() || (deciding == null && started.partial().isEmpty() && !mayRefuteStoredProofs(ended))) {
+            if (!mayDecide()
+                    || (!deciders.haveStarted() && started.partial().isEmpty() && !mayRefuteStoredProofs(ended))) {
                 finish(ended);
             } else {
                 step(() -> takeCount(ended));
@@ -257,7 +259,7 @@ final class DecidingDriver implements Job {
                 focused = part;
                 counted = null;
                 count = null;
-                startCount(!decidersEnded || runningOutOfPatience);
+                startCount(!deciders.haveEnded() || runningOutOfPatience);
             }
         });
     }
@@ -270,88 +272,10 @@ final class DecidingDriver implements Job {
         return Stream.concat(Stream.ofNullable(focused), partial().stream());
     }
 
-    private void needDeciders() {
-        startDeciders();
-        Optional.ofNullable(deciding).ifPresent(TaskRun::confirm);
-    }
-
-    private void startDeciders() {
-        if (deciding != null || decidersEnded) {
-            return;
-        }
-        Optional<TaskRun> started =
-                OptionalWork.attempt("the start of the deciders", () -> Optional.of(runner.decide(parsed, options)));
-        decidersEnded = started.isEmpty();
-        started.ifPresent(run -> {
-            deciding = run;
-            withdrawIfEnded();
-            var _ = run.answer()
-                    .whenComplete((answer, failure) -> step(() -> {
-                        (failure == null ? Optional.of(answer) : run.interim()).ifPresent(this::take);
-                        decidersEnded = true;
-                    }));
-            lookAgain();
-        });
-    }
-
-    /** In a night, this tells of each revision's plain bugs before most proofs have begun. */
-    private void walkIfQueued() {
-        if (heardOfDeciders || decidersEnded) {
-            return;
-        }
-        OptionalWork.attempt("the first walks", () -> runner.walkBriefly(parsed, options))
-                .ifPresent(run -> {
-                    walking = run;
-                    withdrawIfEnded();
-                    var _ = run.answer()
-                            .thenAccept(answer -> step(() -> {
-                                heardOfWalks = true;
-                                post(requireNonNull(answer.decisions()));
-                            }));
-                });
-    }
-
-    private void lookAgain() {
-        CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
-                .execute(() -> step(this::look));
-    }
-
-    private void look() {
-        if (!decidersEnded) {
-            takeInterim();
-            lookAgain();
-        }
-    }
-
-    private void takeInterim() {
-        Optional.ofNullable(deciding)
-                .filter(_ -> !decidersEnded)
-                .flatMap(TaskRun::interim)
-                .ifPresent(this::take);
-    }
-
-    private void take(Answer answer) {
-        post(requireNonNull(answer.decisions()));
-        fromStore = answer.source() == Source.STORED;
-        if (!heardOfDeciders) {
-            heardOfDeciders = true;
-            Optional.ofNullable(walking).ifPresent(TaskRun::cancel);
-            // Most such counts are hopeless. They must not hold up deciders, least of all those that wait for the
-            // machine's memory.
-            after(patience.toMillis(), () -> {
-                if (!board.get().hasFinding() && !board.get().isDecided()) {
-                    startCount(true);
-                }
-            });
-        }
-    }
-
-    private void post(Decisions decisions) {
-        decisions.postTo(board.get());
-        VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
-        if (!known.equals(shown)) {
-            shown = known;
-            watcher.accept(known);
+    /** Most such counts are hopeless. They must not hold up deciders, least of all those that wait for the machine's memory. */
+    private void countBesideSlowDeciders() {
+        if (!board.get().hasFinding() && !board.get().isDecided()) {
+            startCount(true);
         }
     }
 
@@ -364,23 +288,23 @@ final class DecidingDriver implements Job {
             finishJudged(decided().stoppedAtFirstFinding());
         } else if (counted != null || options.verdictsOnly()) {
             proceedWithoutCounts();
-        } else if (decidersEnded) {
+        } else if (deciders.haveEnded()) {
             startCount(false);
         }
     }
 
     private boolean hasFinding() {
-        return ((heardOfDeciders || heardOfWalks || counted != null)
+        return ((deciders.areHeardOf() || deciders.haveWalked() || counted != null)
                         && board.get().hasFinding())
                 || allPartials().anyMatch(PartialCount::hasFinding);
     }
 
     private void proceedFrom(Result.Complete complete) {
-        if (options.verdictsOnly() && !complete.undecided().isEmpty() && !decidersEnded && !outOfTime) {
+        if (options.verdictsOnly() && !complete.undecided().isEmpty() && !deciders.haveEnded() && !outOfTime) {
             return;
         }
-        takeInterim();
-        if (heardOfDeciders) {
+        deciders.takeInterim();
+        if (deciders.areHeardOf()) {
             finishCounted(complete);
         } else if (!soughtStoredProofs && mayRefuteStoredProofs(complete)) {
             seekStoredProofs();
@@ -394,7 +318,7 @@ final class DecidingDriver implements Job {
         var _ = runner.storedDecisions(parsed, options)
                 .exceptionally(_ -> Optional.empty())
                 .completeOnTimeout(Optional.empty(), STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-                .thenAccept(stored -> step(() -> stored.ifPresent(this::take)));
+                .thenAccept(stored -> step(() -> stored.ifPresent(deciders::take)));
     }
 
     private void finishCounted(Result.Complete complete) {
@@ -420,20 +344,23 @@ final class DecidingDriver implements Job {
             }
             return;
         }
-        needDeciders();
+        deciders.need();
         // The time for the other verdicts does not run while a model that only the first walks have seen waits for its
         // turn.
-        if (hasFinding() && !runningOutOfPatience && (heardOfDeciders || decidersEnded || counted != null)) {
+        if (hasFinding()
+                && !runningOutOfPatience
+                && (deciders.areHeardOf() || deciders.haveEnded() || counted != null)) {
             runningOutOfPatience = true;
             after(patience.toMillis(), this::cutOff);
             recallCutOff();
         }
         boolean focusAnswered = partial().filter(PartialCount::metNoLimit).isPresent();
         if (focusAnswered
-                || (decidersEnded
-                        && (counted != null || (heardOfDeciders && !decided().leavesQuestionsOpen())))) {
+                || (deciders.haveEnded()
+                        && (counted != null
+                                || (deciders.areHeardOf() && !decided().leavesQuestionsOpen())))) {
             finishDecided();
-        } else if (decidersEnded) {
+        } else if (deciders.haveEnded()) {
             // A night's faulty revisions must not take the cores of those that have no verdict yet.
             startCount(runningOutOfPatience);
         }
@@ -443,15 +370,15 @@ final class DecidingDriver implements Job {
         if (options.reuse() && options.verdictsOnly()) {
             var _ = runner.earlierCutOff(parsed)
                     .thenAccept(earlier -> earlier.ifPresent(known -> step(() -> {
-                        post(known);
+                        deciders.post(known);
                         after(SECOND_PATIENCE_MILLIS, this::finishDecided);
                     })));
         }
     }
 
     private void cutOff() {
-        if (options.reuse() && options.verdictsOnly() && heardOfDeciders) {
-            takeInterim();
+        if (options.reuse() && options.verdictsOnly() && deciders.areHeardOf()) {
+            deciders.takeInterim();
             var _ = runner.rememberCutOff(parsed, Decisions.of(board.get()))
                     .completeOnTimeout(null, STORE_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
                     .whenComplete((_, _) -> step(this::finishDecided));
@@ -461,7 +388,7 @@ final class DecidingDriver implements Job {
     }
 
     private void finishDecided() {
-        takeInterim();
+        deciders.takeInterim();
         if (counted instanceof Result.Complete complete) {
             finishCounted(complete);
         } else if (counted instanceof Result.Unanswered full
@@ -506,23 +433,10 @@ final class DecidingDriver implements Job {
             part.found().forEach(found::putIfAbsent);
             shares.putAll(part.shares());
         });
-        return new DecidedResult(label, board.get(), found, shares, fromStore);
+        return new DecidedResult(label, board.get(), found, shares, deciders.answeredFromStore());
     }
 
     private void finish(Result last) {
         var _ = Interruption.shielded(() -> result.complete(last));
-    }
-
-    /** Work that starts while the job is being cancelled would otherwise be left running. */
-    private void withdrawIfEnded() {
-        if (result.isDone()) {
-            withdraw();
-        }
-    }
-
-    private void withdraw() {
-        Optional.ofNullable(deciding).ifPresent(TaskRun::cancel);
-        Optional.ofNullable(walking).ifPresent(TaskRun::cancel);
-        Optional.ofNullable(count).ifPresent(JobDriver::cancel);
     }
 }

@@ -170,10 +170,26 @@ public final class ClusterRunner implements TaskRunner {
         byte[] task = ModelBytes.of(model);
         Estimate estimate =
                 options.verdictsOnly() && !QuickCounts.isSmall(model.model()) ? DECIDING_A_LINE : Estimate.UNKNOWN;
-        TaskSpec spec =
-                TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal());
+        return decideUnlessStored(
+                model,
+                task,
+                TaskSpec.deciding(task, options.reuse(), options.reuse() ? "" : job, estimate, requests.isLocal()));
+    }
+
+    @Override
+    public TaskRun tryDeciding(ParsedModel model, CheckOptions options) {
+        byte[] task = ModelBytes.of(model);
+        return decideUnlessStored(
+                model,
+                task,
+                TaskSpec.tryingToDecide(task, options.reuse(), options.reuse() ? "" : job, requests.isLocal()));
+    }
+
+    private TaskRun decideUnlessStored(ParsedModel model, byte[] task, TaskSpec spec) {
         RequestedRun request = new RequestedRun(requests, open);
-        lookups.execute(() -> (options.reuse() ? planner.deciders().stored(model, task) : Optional.<Answer>empty())
+        lookups.execute(() -> (spec.options().reuse()
+                        ? planner.deciders().stored(model, task)
+                        : Optional.<Answer>empty())
                 .ifPresentOrElse(
                         request.answer()::complete,
                         () -> request.ask(spec, reply -> request.answer().complete(answerOf(reply)), lookups)));

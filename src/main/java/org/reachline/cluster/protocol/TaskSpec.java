@@ -65,6 +65,12 @@ public record TaskSpec(
         return ofDeciders(of(model, optionsOfDeciders(reuse, false), scope, estimate, local), "the proofs");
     }
 
+    /** Returns a task in which the deciders work only while they find verdicts. Its {@link CheckOptions#verdictsOnly} tells them so. */
+    public static TaskSpec tryingToDecide(byte[] model, boolean reuse, String scope, boolean local) {
+        CheckOptions options = optionsOfDeciders(reuse, false).withVerdictsOnly(true);
+        return ofDeciders(of(model, options, "trial " + scope, Estimate.UNKNOWN, local), "the proofs");
+    }
+
     /** Returns a task in which the deciders only walk briefly. Its {@link CheckOptions#failFast} tells them so. */
     public static TaskSpec walking(byte[] model, String scope, Estimate estimate, boolean local) {
         return ofDeciders(

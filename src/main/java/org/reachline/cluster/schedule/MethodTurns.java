@@ -9,7 +9,7 @@ import org.reachline.cluster.policy.Entitlement;
 import org.reachline.cluster.policy.MethodRace;
 
 /** Has each task's {@link MethodRace} say what its runs are entitled to, and ends the attempts of those that are entitled to nothing.
- * Deciders that no job needs yet get only idle cores. */
+ * Deciders that no job needs yet get only idle cores, and none beside a count that has hardly begun. */
 final class MethodTurns {
     private final Fleet fleet;
     private final Runs runs;
@@ -27,14 +27,19 @@ final class MethodTurns {
             if (task.race != null) {
                 review(task, task.race, task.confirmed ? idleCores : 0, nowMillis);
             } else if (task.spec.decides()) {
-                entitle(
-                        task.runs().getFirst(),
-                        task.confirmed ? Entitlement.DUE : Entitlement.IDLE_CORES,
-                        false,
-                        nowMillis);
+                entitle(task.runs().getFirst(), entitlementOfDeciders(task), false, nowMillis);
             }
         }
         runs.lullWaitingTasks();
+    }
+
+    private static Entitlement entitlementOfDeciders(AwaitedTask task) {
+        if (task.confirmed) {
+            return Entitlement.DUE;
+        }
+        return task.begun || task.waiters.stream().anyMatch(ScheduledJob::hasLastingCount)
+                ? Entitlement.IDLE_CORES
+                : Entitlement.NONE;
     }
 
     private void review(AwaitedTask task, MethodRace race, int idleCores, long nowMillis) {

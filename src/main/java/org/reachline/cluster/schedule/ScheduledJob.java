@@ -29,6 +29,9 @@ final class ScheduledJob {
     /** Once a job's tasks under way have taken so much processor time, the deciders add only a fraction to it. */
     private static final long LONG_COUNT_MILLIS = 60_000;
 
+    /** A count that has had less has mostly waited for its turn. */
+    private static final long LASTING_COUNT_MILLIS = 3_000;
+
     /** Its driver lacks at most this much of its processor time, or a twentieth. */
     private static final long LEAST_TOLD_MILLIS = 1_000;
 
@@ -197,6 +200,11 @@ final class ScheduledJob {
                         .withClaimNames(requireNonNull(names.get(task.name())).claims()))
                 .reduce(Progress.ofStates(answeredStates, 0), Progress::plus)
                 .withVerdicts(verdicts);
+    }
+
+    /** Whether its count has worked for so long that its deciders may have idle cores. */
+    boolean hasLastingCount() {
+        return awaited.stream().mapToLong(task -> task.progress().cpuMillis()).sum() >= LASTING_COUNT_MILLIS;
     }
 
     /** Until then, the deciders of a job that wants counts have only cores that no count needs. */

@@ -5,6 +5,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
@@ -66,6 +67,15 @@ public final class MarkingExpansion {
 
     /** Returns one of the states that {@link #leadsTo} a target, as some does. */
     public State predecessorOf(int[] key, State target) {
+        // A set of one state puts no question, and needs no step back.
+        AtomicBoolean hasChoice = new AtomicBoolean();
+        State any = graph.pick(source, 0, source.sets[0], _ -> {
+            hasChoice.set(true);
+            return true;
+        });
+        if (!hasChoice.get()) {
+            return any;
+        }
         open(source.markings, source.sets[0]);
         moves.retainTarget(source, key);
         graph.findImages(source, moves);

@@ -1,11 +1,15 @@
 package org.reachline.check.deciding;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
 import org.reachline.decide.Decisions;
@@ -16,6 +20,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
@@ -67,6 +72,24 @@ class DecidingRunTest {
         var _ = run.get().decide(PRESS);
 
         assertThat(shownBytes).containsExactly(1_000L, 0L);
+    }
+
+    @Test
+    void aRunThatMayGiveUpAnswersWithItsVerdictsOnceItFindsNoMoreAndIsNotWhole() {
+        DecidingRun run = runOf((board, _) -> {
+            board.pass(SINGLE, new Ruling.Passed("by hand"));
+            while (true) {
+                Interruption.poll();
+            }
+        });
+        run.giveUpWhenFruitless(Duration.ofMillis(200));
+
+        run.complete(() -> Answer.of(run.decide(PRESS), Source.PROVED));
+
+        Board told = new Board(PRESS);
+        requireNonNull(run.answer().join().decisions()).postTo(told);
+        assertThat(told.open()).contains(STAYS_UP).doesNotContain(SINGLE);
+        assertThat(run.isWhole()).isFalse();
     }
 
     private static DecidingRun runOf(Decider decider) {

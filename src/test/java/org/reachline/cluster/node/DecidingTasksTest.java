@@ -83,6 +83,19 @@ class DecidingTasksTest {
         }
     }
 
+    @Test
+    void theDecidersOfACountThatHasHardlyBegunLeaveIdleCoresIdle() {
+        Simulation cluster = deciding(1, 4);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1_000, 1)));
+        cluster.time.pass(1_000);
+        var _ = askForDeciders(cluster);
+
+        cluster.time.pass(1_500);
+        assertThat(cluster.attempts).hasSize(1);
+        cluster.time.pass(5_000);
+        assertThat(cluster.attempts).hasSize(2);
+    }
+
     private static CompletableFuture<LeaderOrder.Reply> askForDeciders(Simulation cluster) {
         TaskSpec deciders =
                 TaskSpec.deciding(Cbor.write(SimulatedTask.composition(1, 15)), true, "", Estimate.UNKNOWN, false);

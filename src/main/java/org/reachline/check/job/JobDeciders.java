@@ -1,0 +1,199 @@
+package org.reachline.check.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.decide.Board;
+import org.reachline.decide.Decisions;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.VerdictsSoFar;
+import org.reachline.platform.failure.OptionalWork;
+
+/**
+ * Asks for the deciders' tasks of one job, and posts what they find to its board. Only the job's steps use it, but for
+ * {@link #haveStarted} and {@link #withdraw}, which any thread may call.
+ */
+final class JobDeciders {
+    private static final long LOOK_MILLIS = 200;
+
+    private final ParsedModel parsed;
+    private final CheckOptions options;
+    private final TaskRunner runner;
+    private final Supplier<Board> board;
+    private final Executor steps;
+    private final Consumer<VerdictsSoFar> watcher;
+    private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
+    private final CompletableFuture<Void> withdrawn = new CompletableFuture<>();
+
+    private volatile boolean started;
+
+    /** The task under way, which is a trial or a whole run. */
+    private @Nullable TaskRun running;
+
+    /** Whether a whole run is to follow a trial that leaves something open. */
+    private boolean wanted;
+
+    /** Whether the job cannot end without them, so that they compete for cores. */
+    private boolean needed;
+
+    private boolean ended;
+    private boolean walked;
+    private boolean fromStore;
+    private @Nullable VerdictsSoFar shown;
+
+    /** @param steps runs a step of the job, after which that looks at what has changed here */
+    JobDeciders(
+            ParsedModel parsed,
+            CheckOptions options,
+            TaskRunner runner,
+            Supplier<Board> board,
+            Executor steps,
+            Consumer<VerdictsSoFar> watcher) {
+        this.parsed = parsed;
+        this.options = options;
+        this.runner = runner;
+        this.board = board;
+        this.steps = steps;
+        this.watcher = watcher;
+    }
+
+    /** Has them work on idle cores for as long as they find verdicts, unless they have started before. */
+    void startTrial() {
+        if (!started) {
+            launch(true);
+        }
+    }
+
+    /** Has them work to their ends on idle cores. */
+    void start() {
+        wanted = true;
+        if (running == null && !ended) {
+            launch(false);
+        }
+    }
+
+    /** Has them work to their ends, with their full share of cores. */
+    void need() {
+        needed = true;
+        start();
+        Optional.ofNullable(running).ifPresent(TaskRun::confirm);
+    }
+
+    private void launch(boolean trial) {
+        Optional<TaskRun> launched = OptionalWork.attempt(
+                "the start of the deciders",
+                () -> Optional.of(trial ? runner.tryDeciding(parsed, options) : runner.decide(parsed, options)));
+        ended = launched.isEmpty();
+        launched.ifPresent(run -> {
+            started = true;
+            running = run;
+            var _ = withdrawn.thenRun(run::cancel);
+            if (needed) {
+                run.confirm();
+            }
+            var _ = run.answer()
+                    .whenComplete((answer, failure) -> steps.execute(() -> {
+                        (failure == null ? Optional.of(answer) : run.interim()).ifPresent(this::take);
+                        noteEnd(trial);
+                    }));
+            lookAgainAt(run);
+        });
+    }
+
+    private void noteEnd(boolean ofTrial) {
+        running = null;
+        ended = !ofTrial || board.get().isDecided();
+        if (wanted) {
+            start();
+        }
+    }
+
+    /** In a night, this tells of each revision's plain bugs before most proofs have begun. */
+    void walkIfQueued() {
+        if (areHeardOf() || ended) {
+            return;
+        }
+        OptionalWork.attempt("the first walks", () -> runner.walkBriefly(parsed, options))
+                .ifPresent(run -> {
+                    var _ = CompletableFuture.anyOf(withdrawn, firstNews).thenRun(run::cancel);
+                    var _ = run.answer()
+                            .thenAccept(answer -> steps.execute(() -> {
+                                walked = true;
+                                post(requireNonNull(answer.decisions()));
+                            }));
+                });
+    }
+
+    private void lookAgainAt(TaskRun run) {
+        CompletableFuture.delayedExecutor(LOOK_MILLIS, TimeUnit.MILLISECONDS, steps)
+                .execute(() -> {
+                    if (run.equals(running)) {
+                        takeInterim();
+                        lookAgainAt(run);
+                    }
+                });
+    }
+
+    void takeInterim() {
+        Optional.ofNullable(running).flatMap(TaskRun::interim).ifPresent(this::take);
+    }
+
+    void take(Answer answer) {
+        post(requireNonNull(answer.decisions()));
+        fromStore = answer.source() == Source.STORED;
+        firstNews.complete(null);
+    }
+
+    void post(Decisions decisions) {
+        decisions.postTo(board.get());
+        VerdictsSoFar known = new QuestionNames(board.get().questions()).summaryOf(board.get());
+        if (!known.equals(shown)) {
+            shown = known;
+            watcher.accept(known);
+        }
+    }
+
+    /** Runs an action within the step that first {@link #take takes} an answer. */
+    void whenFirstHeardOf(Runnable action) {
+        var _ = firstNews.thenRun(action);
+    }
+
+    boolean haveStarted() {
+        return started;
+    }
+
+    /** Whether they will post no more. */
+    boolean haveEnded() {
+        return ended;
+    }
+
+    /** Whether an answer of theirs is on the board. That of the brief walks does not count. */
+    boolean areHeardOf() {
+        return firstNews.isDone();
+    }
+
+    /** Whether the answer of the brief walks is on the board. */
+    boolean haveWalked() {
+        return walked;
+    }
+
+    boolean answeredFromStore() {
+        return fromStore;
+    }
+
+    /** Cancels their tasks, and any that starts later. */
+    void withdraw() {
+        withdrawn.complete(null);
+    }
+}

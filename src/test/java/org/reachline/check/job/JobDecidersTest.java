@@ -1,0 +1,121 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
+import org.reachline.decide.Board;
+import org.reachline.decide.Decisions;
+import org.reachline.decide.ModelQuestions;
+import org.reachline.decide.Ruling;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Models;
+
+class JobDecidersTest {
+    private static final ParsedModel PUSHER = ModelReader.parse(Models.sources(Models.PUSHER));
+
+    private final List<AskedRun> asked = new ArrayList<>();
+    private final Board board = new Board(new ModelQuestions(PUSHER));
+
+    /** The steps that the deciders ask for run only when a test says so. */
+    private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
+
+    private final JobDeciders deciders =
+            new JobDeciders(PUSHER, CheckOptions.DEFAULT, new Runner(), () -> board, steps::add, _ -> {});
+
+    @Test
+    void aTrialThatLeavesQuestionsOpenIsFollowedByAWholeRunOnlyOnceThatIsWanted() {
+        deciders.startTrial();
+        endLastRun(new Board(board.questions()));
+        assertThat(asked).extracting(AskedRun::trial).containsExactly(true);
+        assertThat(deciders.haveEnded()).isFalse();
+
+        deciders.start();
+        assertThat(asked).extracting(AskedRun::trial).containsExactly(true, false);
+        assertThat(asked.getLast().confirmed()).isNotDone();
+        endLastRun(new Board(board.questions()));
+        assertThat(deciders.haveEnded()).isTrue();
+    }
+
+    @Test
+    void aTrialThatBecomesNeededGoesOnAndThenHandsOverToANeededRun() {
+        deciders.startTrial();
+        deciders.need();
+        assertThat(asked).hasSize(1);
+
+        endLastRun(new Board(board.questions()));
+        assertThat(asked).hasSize(2).allMatch(run -> run.confirmed().isDone());
+    }
+
+    @Test
+    void aTrialThatDecidesAllIsTheLastRun() {
+        Board whole = new Board(board.questions());
+        whole.open().forEach(question -> whole.pass(question, new Ruling.Passed("by hand")));
+        deciders.startTrial();
+        endLastRun(whole);
+        deciders.need();
+
+        assertThat(asked).hasSize(1);
+        assertThat(deciders.haveEnded()).isTrue();
+    }
+
+    @Test
+    void aRunThatStartsAfterTheJobsEndIsCancelled() {
+        deciders.withdraw();
+        deciders.start();
+
+        assertThat(asked.getFirst().answer()).isCancelled();
+    }
+
+    private void endLastRun(Board found) {
+        asked.getLast().answer().complete(Answer.of(Decisions.of(found), Source.PROVED));
+        for (Runnable step; (step = steps.poll()) != null; ) {
+            step.run();
+        }
+    }
+
+    private record AskedRun(boolean trial, CompletableFuture<Answer> answer, CompletableFuture<Void> confirmed)
+            implements TaskRun {
+        @Override
+        public void confirm() {
+            confirmed.complete(null);
+        }
+
+        @Override
+        public void cancel() {
+            answer.cancel(false);
+        }
+    }
+
+    private final class Runner implements TaskRunner {
+        @Override
+        public TaskRun start(byte[] task, CheckOptions options) {
+            throw new UnsupportedOperationException("nothing is counted");
+        }
+
+        @Override
+        public TaskRun decide(ParsedModel model, CheckOptions options) {
+            return ask(false);
+        }
+
+        @Override
+        public TaskRun tryDeciding(ParsedModel model, CheckOptions options) {
+            return ask(true);
+        }
+
+        private TaskRun ask(boolean trial) {
+            asked.add(new AskedRun(trial, new CompletableFuture<>(), new CompletableFuture<>()));
+            return asked.getLast();
+        }
+    }
+}

@@ -108,7 +108,9 @@ final class AssumptionProofs {
         if (!cluster.mayFit(SafetyQuery.class, rung)) {
             return Optional.empty();
         }
-        Cover cover = cluster.newCover(rung, Reads.NOTHING, granted).build();
+        // Its events can be held to the guess only if its interface shows all that the guess speaks of.
+        Reads observed = new Reads(cluster.boundaries.get(station).observedConditions(), List.of());
+        Cover cover = cluster.newCover(rung, observed, granted).build();
         BitSet ports = new BitSet();
         IntStream.range(0, cover.ports().size())
                 .filter(port -> cover.ports().get(port).station() == station)

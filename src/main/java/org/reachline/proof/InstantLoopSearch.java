@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.stream.Stream;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 import static org.reachline.proof.StationGraph.without;
@@ -34,13 +35,17 @@ final class InstantLoopSearch {
                         && !change.keeps(cluster.line.stations().get(station)))
                 .forEach(change -> read.or(change.guard().readStations()));
         BitSet slice = union(only(station), without(read, graph.composite));
-        Rung rung = new Rung("", slice, slice, 1, Effort.LEMMAS.sliceWork);
-        if (cluster.isTooLarge(PathQuery.class, rung)) {
-            return false;
-        }
-        CoverBuilder builder = cluster.newCover(rung, Reads.NOTHING);
+        return Stream.of(only(station), slice)
+                .map(exact -> cluster.rungs.rung("", exact, slice, 1, Effort.LEMMAS.sliceWork))
+                .distinct()
+                .anyMatch(rung -> !cluster.isTooLarge(PathQuery.class, rung) && rulesOutOn(rung, cluster, station, suspects, followed));
+    }
+
+    private static boolean rulesOutOn(Rung rung, ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {
         Fires own = Boundary.partOf(suspects, cluster.line, owner -> owner == station);
-        Fires barred = Boundary.partOf(allBut(suspects, cluster), cluster.line, graph.withDriversOf(slice)::get);
+        Fires others = allBut(suspects, cluster);
+        Fires barred = Boundary.partOf(others, cluster.line, cluster.graph.withDriversOf(rung.stations())::get);
+        CoverBuilder builder = cluster.newCover(rung, new Reads(List.of(), List.of(barred)));
         PathFormula formula = new PathFormula.OnNoLoop(
                 builder.signal(own).orElseThrow(), builder.signal(barred).orElseThrow(), builder.mark(followed));
         Cover cover = builder.build();

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.Boundaries;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -38,7 +39,7 @@ final class ModeCluster {
     private static final Logger LOG = LoggerFactory.getLogger(ModeCluster.class);
 
     /** A station with more phases gains nothing from an interface. */
-    private static final int MOST_PHASES = 100;
+    private static final int MOST_PHASES = 200;
 
     private static final long INTERFACE_WORK = 5_000_000;
 
@@ -55,6 +56,7 @@ final class ModeCluster {
 
     private final Board board;
     private final Map<Source, Optional<StationInterface>> interfaces = new ConcurrentHashMap<>();
+    private final Map<List<BitSet>, List<Boundary>> narrowBoundaries = new ConcurrentHashMap<>();
     private final Reads faults;
     private final Map<Optional<ProgressProofs.AllPaths>, Supplier<ProgressProofs>> progressProofs =
             new ConcurrentHashMap<>();
@@ -205,7 +207,7 @@ final class ModeCluster {
         Map<Integer, StationInterface> faces = new HashMap<>();
         rung.stations().stream()
                 .filter(station -> !rung.exact().get(station))
-                .forEach(station -> interfaceOf(boundaries.get(station).showing(reads, line), granted)
+                .forEach(station -> interfaceOf(boundariesOn(rung, reads).get(station).showing(reads, line), granted)
                         .ifPresent(face -> faces.put(station, face)));
         faces.keySet().forEach(exact::clear);
         if (faces.values().stream().anyMatch(StationInterface::relaysEvents)
@@ -225,6 +227,15 @@ final class ModeCluster {
         return builder;
     }
 
+    private List<Boundary> boundariesOn(Rung rung, Reads reads) {
+        if (isWholeLine(rung) || !rung.isNarrow()) {
+            return boundaries;
+        }
+        BitSet watched = new Reads(List.of(), reads.steps()).stations(line, modes);
+        return narrowBoundaries.computeIfAbsent(
+                List.of(rung.stations(), watched), _ -> Boundaries.among(line, rung.stations(), watched));
+    }
+
     private Optional<StationInterface> interfaceOf(Boundary boundary, Lemmas granted) {
         Source source = new Source(boundary, granted.about(boundary.station().index()));
         Optional<StationInterface> known = interfaces.get(source);
@@ -240,7 +251,7 @@ final class ModeCluster {
         CoverBuilder builder = new CoverBuilder(line, boundaries, modes, alone, Map.of(), source.lemmas);
         builder.watch(source.boundary);
         Cover cover = builder.build();
-        return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES), INTERFACE_WORK)
+        return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES, Boolean.getBoolean("nomem") ? new BitSet() : source.boundary.eventSignals(), source.boundary.quietInputs()), INTERFACE_WORK)
                 .map(solved -> {
                     LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()

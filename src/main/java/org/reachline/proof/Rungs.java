@@ -84,12 +84,19 @@ final class Rungs {
             neighbours.stream().forEach(one -> slices.add(union(running, only(one))));
             neighbours.stream().forEach(one -> slices.add(union(running, graph.withThoseReadBy(only(one)))));
         }
+        Set<BitSet> close = new LinkedHashSet<>();
+        if (effort.hasLemmas()) {
+            grow(own, graph::withClosestTo, close);
+            List.copyOf(close).forEach(slice -> close.add(union(slice, graph.freezing)));
+            close.remove(graph.stations);
+            slices.addAll(close);
+        }
         // A large slice mostly has more markings than the line, since nothing holds its inputs back.
         int count = graph.stations.cardinality();
         int most = effort == Effort.ALL ? count - 1 : (count + 1) / 2;
         Stream<BitSet> small = slices.stream()
                 .filter(slice ->
-                        slice.equals(own) ? graph.timed || own.cardinality() < count : slice.cardinality() <= most);
+                        slice.equals(own) ? graph.timed || own.cardinality() < count : slice.cardinality() <= most || close.contains(slice));
         return (effort.hasLemmas() ? small.sorted(Comparator.comparingInt(BitSet::cardinality)) : small).toList();
     }
 

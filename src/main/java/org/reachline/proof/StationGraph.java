@@ -1,5 +1,7 @@
 package org.reachline.proof;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -65,6 +67,24 @@ final class StationGraph {
 
     BitSet withNeighboursOf(BitSet some) {
         return union(withThoseReadBy(some), withDriversOf(some));
+    }
+
+    /**
+     * Adds those neighbours that have the most links with some stations, in either direction. Such a one closes a loop of control, as a lock does
+     * with its users, and what a slice lacks is mostly that.
+     */
+    BitSet withClosestTo(BitSet some) {
+        Map<Integer, List<Integer>> byLinks = without(withNeighboursOf(some), some).stream()
+                .boxed()
+                .collect(Collectors.groupingBy(station -> linksOf(station, some)));
+        BitSet more = (BitSet) some.clone();
+        byLinks.entrySet().stream().max(Map.Entry.comparingByKey()).ifPresent(closest -> closest.getValue().forEach(more::set));
+        return more;
+    }
+
+    private int linksOf(int station, BitSet others) {
+        long needing = others.stream().filter(other -> withNeighboursOf(only(other)).get(station)).count();
+        return (int) needing + both(withNeighboursOf(only(station)), others).cardinality();
     }
 
     private static BitSet with(BitSet some, List<BitSet> relation) {

@@ -6,7 +6,7 @@ import org.reachline.proof.cover.CoverTransition.Start;
 
 /**
  * All that a station can show to the rest of the line, as an automaton with one clock, which runs from its last visible step. A step is
- * visible if it changes a fact or has a signal, unless it is an input that moves no token. Each run of the station is one of the automaton.
+ * visible if it changes a fact or has a signal, unless it is an input that moves no token, or a quiet one that changes no fact. Each run of the station is one of the automaton.
  *
  * @param phases for each, the facts that hold in it. Several may have the same, since a phase also tells the last visible step's label.
  * @param restarting the phases in which a switch that keeps the station, but not all its clocks, restarts the automaton's
@@ -27,7 +27,7 @@ public record Automaton(List<BitSet> phases, BitSet restarting, List<Part> modes
      */
     public record Part(int declared, List<Integer> caps, List<Arc> arcs) {}
 
-    /** Some visible steps, which come while the clock is from {@code earliest} to {@code latest}. An idle arc stands for inputs that move no token, and leaves the clock alone. */
+    /** Some visible steps, which come while the clock is from {@code earliest} to {@code latest}. An idle arc stands for inputs that are not visible, and leaves the clock alone. */
     public record Arc(int source, int target, Label label, int earliest, int latest, boolean isIdle) {}
 
     /** How a step starts within the station, and all signals that it has. */

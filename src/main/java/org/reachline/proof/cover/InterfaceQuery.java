@@ -1,7 +1,7 @@
 package org.reachline.proof.cover;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,8 +24,10 @@ import org.reachline.proof.cover.CoverTransition.Start;
  * clock only in the phases in which some such switch may restart a running clock of the station.
  *
  * @param mostPhases the search gives up if there are more
+ * @param events the signals of which a phase remembers the last ones, so that it knows whether the station has taken a part or given it away
+ * @param quietInputs the signals of the inputs that are visible only if they change a fact, or come with another signal
  */
-public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
+public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) implements CoverQuery<Automaton> {
     @Override
     public Class<Automaton> answerType() {
         return Automaton.class;
@@ -34,7 +36,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
     @Override
     public Automaton answer(CoverSearch search) {
         CoverGraph graph = search.newGraph(0);
-        Recorder recorder = new Recorder(graph, mostPhases);
+        Recorder recorder = new Recorder(graph, this);
         for (int before = -1; before != recorder.restarting.size(); ) {
             before = recorder.restarting.size();
             recorder.forgetTimes();
@@ -44,20 +46,19 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         return PhaseMerger.merge(recorder.automaton());
     }
 
-    /** The tag is the number of the last visible step's label. */
+    /** The tag is the number of a {@link History}. */
     private static final class Recorder implements RunObserver {
         private static final int NO_LABEL = 0;
         private static final Comparator<BitSet> BITS = Comparator.comparing(BitSet::toString);
         private static final Comparator<Label> LABELS =
                 Comparator.comparing(Label::start).thenComparing(Label::signals, BITS);
         private static final Comparator<Phase> PHASES =
-                Comparator.comparing(Phase::facts, BITS).thenComparing(Phase::last, LABELS);
+                Comparator.comparing(Phase::facts, BITS).thenComparing(Phase::last, LABELS).thenComparing(phase -> phase.history.events, BITS);
 
         private final CoverGraph graph;
-        private final int mostPhases;
-        private final List<Label> labels = new ArrayList<>(List.of(new Label(Start.SEVERAL, new BitSet())));
-        private final Map<Label, Integer> tags = new HashMap<>();
-        private final Int2IntMap tagsOfMoves = new Int2IntOpenHashMap();
+        private final InterfaceQuery query;
+        private final List<History> histories = new ArrayList<>(List.of(new History(new Label(Start.SEVERAL, new BitSet()), new BitSet())));
+private final Map<History, Integer> tags = new HashMap<>(); private final Long2IntMap tagsAfterMoves = new Long2IntOpenHashMap();
         private final List<BitSet> factsByMarking = new ArrayList<>();
 
         /** By mode, the greatest time in each phase, and the least and greatest of each kind of step. */
@@ -65,22 +66,29 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
 
         private final List<Map<Passage, int[]>> windows = new ArrayList<>();
 
-        /** By mode, each phase with the inputs that may move no token in it. */
+        /** By mode, each phase with the inputs that may leave it as it is. */
         private final List<Set<Idling>> idling = new ArrayList<>();
 
         private final Set<Phase> restarting = new HashSet<>();
 
         private record Idling(Phase phase, Label label) {}
 
-        private record Phase(BitSet facts, Label last) {}
+        /** The label of the last visible step, and the events of the last that had any. */
+        private record History(Label last, BitSet events) {}
+
+        private record Phase(BitSet facts, History history) {
+            Label last() {
+                return history.last;
+            }
+        }
 
         /** Its label is that of its target. */
         private record Passage(Phase source, Phase target) {}
 
-        Recorder(CoverGraph graph, int mostPhases) {
+        Recorder(CoverGraph graph, InterfaceQuery query) {
             this.graph = graph;
-            this.mostPhases = mostPhases;
-            tags.put(labels.getFirst(), NO_LABEL);
+            this.query = query;
+            tags.put(histories.getFirst(), NO_LABEL);
         }
 
         void forgetTimes() {
@@ -100,7 +108,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         }
 
         private Phase phaseOf(int marking, int tag) {
-            return new Phase(factsOf(marking), labels.get(tag & ~RESTART));
+            return new Phase(factsOf(marking), histories.get(tag & ~RESTART));
         }
 
         @Override
@@ -128,26 +136,29 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
                 }
                 return restarting.contains(phaseOf(source, tag)) ? tag | RESTART : tag;
             }
-            if (isIdle(move) || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
+            if (isIdle(source, move, target) || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
                 return tag;
             }
-            return RESTART | tagsOfMoves.computeIfAbsent(move.id(), _ -> tagOf(move));
+            return RESTART | tagsAfterMoves.computeIfAbsent((long) tag << Integer.SIZE | move.id(), _ -> tagAfter(histories.get(tag), move));
         }
 
-        private boolean isIdle(CoverMove step) {
-            return step.ownStart() == Start.FORCED && step.restarts().previousSetBit(graph.net.placeCount() - 1) < 0;
+        private boolean isIdle(int source, CoverMove step, int target) {
+            return step.ownStart() == Start.FORCED
+                    && (step.restarts().previousSetBit(graph.net.placeCount() - 1) < 0
+                            || (step.signals().stream().allMatch(query.quietInputs::get) && factsOf(source).equals(factsOf(target))));
         }
 
-        private int tagOf(CoverMove step) {
-            return tags.computeIfAbsent(new Label(step.ownStart(), step.signals()), label -> {
-                labels.add(label);
-                return labels.size() - 1;
+        private int tagAfter(History before, CoverMove step) {
+            BitSet events = (BitSet) step.signals().clone();
+            events.and(query.events);
+            Label label = new Label(step.ownStart(), step.signals());
+            return tags.computeIfAbsent(new History(label, events.isEmpty() ? before.events : events), history -> { histories.add(history); return histories.size() - 1;
             });
         }
 
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            if (move.change() == null && isIdle(move) && !move.signals().isEmpty()) {
+            if (move.change() == null && isIdle(source, move, target) && !move.signals().isEmpty()) {
                 idling.get(graph.mode(source))
                         .add(new Idling(phaseOf(source, tag), new Label(Start.FORCED, move.signals())));
             } else if (move.change() == null && (after & RESTART) != 0) {
@@ -163,7 +174,7 @@ public record InterfaceQuery(int mostPhases) implements CoverQuery<Automaton> {
         public void reached(int tag, int marking, int[] moments, int rows) {
             Map<Phase, Integer> own = stays.get(graph.mode(marking));
             own.merge(phaseOf(marking, tag), boundOf(moments, rows), Math::max);
-            if (own.size() > mostPhases) {
+            if (own.size() > query.mostPhases) {
                 throw CoverSearch.tooLarge();
             }
         }

@@ -1,5 +1,6 @@
 package org.reachline.proof.line;
 
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -22,15 +23,20 @@ import org.reachline.proof.cover.Logic;
  */
 public final class Boundaries {
     private final StationLine line;
+    private final BitSet inside;
     private final List<Set<Formula>> observables = new ArrayList<>();
     private final List<Set<Integer>> tracked = new ArrayList<>();
     /** For each trigger of a forced transition, the drivers in other stations, by mode. */
     private final Map<Trigger, List<List<Integer>>> senders = new LinkedHashMap<>();
 
+    /** The triggers of transitions that force others in turn. */
+    private final Set<Trigger> passedOn = new HashSet<>();
+
     private record Trigger(int station, int position, int name) {}
 
-    private Boundaries(StationLine line) {
+    private Boundaries(StationLine line, BitSet inside) {
         this.line = line;
+        this.inside = inside;
         line.stations().forEach(_ -> {
             observables.add(new LinkedHashSet<>());
             tracked.add(new TreeSet<>());
@@ -39,40 +45,76 @@ public final class Boundaries {
 
     /** Returns one for each station. */
     public static List<Boundary> of(StationLine line) {
-        Boundaries finder = new Boundaries(line);
+        BitSet all = new BitSet();
+        all.set(0, line.stations().size());
+        return among(line, all, all);
+    }
+
+    /**
+     * Returns one for each station, which shows only what the stations of a slice need of each other. It has the same inputs as in the whole line.
+     *
+     * @param watched the stations whose steps a question reads
+     */
+    public static List<Boundary> among(StationLine line, BitSet slice, BitSet watched) {
+        Boundaries finder = new Boundaries(line, slice);
         for (int mode = 0; mode < line.modes().size(); mode++) {
             Interruption.poll();
-            for (Station station : line.stations()) {
-                finder.scan(mode, station.index());
+            BitSet driving = new BitSet();
+            for (Transition transition : line.mode(mode).net().transitions()) {
+                transition.triggers().forEach(drivers -> drivers.forEach(driving::set));
+            }
+            for (Station station : line.stations()) { finder.scan(mode, station.index(), driving);
             }
         }
         line.switches().forEach(change -> finder.observe(change.guard()));
+        return finder.boundaries(watched);
+    }
+
+    private List<Boundary> boundaries(BitSet watched) {
         Map<Integer, Map<Fires, List<Trigger>>> ports = new LinkedHashMap<>();
-        finder.senders.forEach((trigger, drivers) -> ports.computeIfAbsent(trigger.station, _ -> new LinkedHashMap<>())
+        senders.forEach((trigger, drivers) -> ports.computeIfAbsent(trigger.station, _ -> new LinkedHashMap<>())
                 .computeIfAbsent(new Fires(drivers), _ -> new ArrayList<>())
                 .add(trigger));
-        ports.values().forEach(own -> own.values().forEach(finder::observeReadiness));
-        Reads sent = new Reads(
-                List.of(),
-                ports.values().stream()
-                        .flatMap(own -> own.keySet().stream())
-                        .distinct()
-                        .toList());
+        Set<Fires> sent = new LinkedHashSet<>();
+        ports.forEach((station, own) -> own.forEach((input, triggers) -> {
+            if (!isQuiet(input)) {
+                observeReadiness(triggers);
+            }
+            if (inside.get(station) || watched.get(station) || triggers.stream().anyMatch(passedOn::contains)) {
+                sent.add(input);
+            }
+        }));
+        
         return line.stations().stream()
-                .map(station -> new Boundary(
+                .map(station -> boundaryOf(
                         station,
-                        List.copyOf(finder.observables.get(station.index())),
-                        List.copyOf(
-                                ports.getOrDefault(station.index(), Map.of()).keySet()),
-                        List.copyOf(finder.tracked.get(station.index())),
-                        List.of()))
-                .map(boundary -> boundary.station().composite() || line.isCounting(boundary.station())
-                        ? boundary.showing(sent, line)
-                        : boundary)
+                        List.copyOf(ports.getOrDefault(station.index(), Map.of()).keySet()), sent))
                 .toList();
     }
 
-    private void scan(int mode, int station) {
+    private Boundary boundaryOf(Station station, List<Fires> inputs, Set<Fires> sent) {
+        BitSet quiet = new BitSet();
+        for (int input = 0; input < inputs.size(); input++) {
+            quiet.set(input, isQuiet(inputs.get(input)));
+        }
+        List<Fires> outputs = sent.stream()
+                .filter(_ -> station.composite() || line.isCounting(station))
+                .map(event -> Boundary.partOf(event, line, owner -> owner == station.index()))
+                .filter(own -> !own.isEmpty())
+                .distinct()
+                .toList();
+        return new Boundary( station, List.copyOf(observables.get(station.index())),
+                inputs,
+                List.copyOf(tracked.get(station.index())),
+                outputs, outputs.size(), quiet);
+    }
+
+    private boolean isQuiet(Fires input) {
+        return Boundary.partOf(input, line, inside::get).isEmpty();
+    }
+
+    /** @param driving the mode's transitions that force others */
+    private void scan(int mode, int station, BitSet driving) {
         ModeOfLine own = line.mode(mode);
         List<Integer> indexes = own.transitionsOf().get(station);
         BitSet leftByItself = new BitSet();
@@ -87,10 +129,11 @@ public final class Boundaries {
             Transition transition = own.net().transitions().get(index);
             BitSet others = own.guards().get(index).readStations();
             others.clear(station);
+            others.and(inside);
             // A fault competes with what the station does by itself. An operator acts where it would wait.
             boolean byOperator = transition.anytime()
                     && transition.takes().stream().noneMatch(take -> leftByItself.get(take.place()));
-            if (byOperator || !others.isEmpty()) {
+            if (inside.get(station) && (byOperator || !others.isEmpty())) {
                 tracked.get(station).add(position);
                 observe(own.guards().get(index));
                 if (transition.spontaneous()) {
@@ -104,8 +147,9 @@ public final class Boundaries {
                         .sorted()
                         .toList();
                 if (!outer.isEmpty()) {
-                    senders.computeIfAbsent(
-                                    new Trigger(station, position, name),
+                    Trigger trigger = new Trigger(station, position, name);
+                    if (driving.get(index)) { passedOn.add(trigger); }
+                    senders.computeIfAbsent(trigger,
                                     _ -> new ArrayList<>(
                                             Collections.nCopies(line.modes().size(), List.of())))
                             .set(mode, outer);

@@ -19,9 +19,11 @@ import org.reachline.proof.cover.Logic;
  * @param tracked those of its transitions that wait for other stations or for an operator, by their positions in {@link
  *     ModeOfLine#transitionsOf}
  * @param outputs sets of its own transitions that others watch
+ * @param sentEvents so many of the first outputs are events for other stations. Only questions read the rest.
+ * @param quietInputs those that only stations outside the cover send. One that changes no observable leaves the interface in its phase.
  */
 public record Boundary(
-        Station station, List<Formula> observables, List<Fires> inputs, List<Integer> tracked, List<Fires> outputs) {
+        Station station, List<Formula> observables, List<Fires> inputs, List<Integer> tracked, List<Fires> outputs, int sentEvents, BitSet quietInputs) {
     /** Returns the boundary that also shows what a question reads of the station. */
     public Boundary showing(Reads reads, StationLine line) {
         Set<Formula> more = new LinkedHashSet<>(observables);
@@ -42,7 +44,15 @@ public record Boundary(
                 .map(steps -> partOf(steps, line, owner -> owner == station.index()))
                 .filter(own -> !own.isEmpty())
                 .forEach(further::add);
-        return new Boundary(station, List.copyOf(more), inputs, tracked, List.copyOf(further));
+        return new Boundary(station, List.copyOf(more), inputs, tracked, List.copyOf(further), sentEvents, quietInputs);
+    }
+
+    /** Returns the signals of the events that it takes from other stations, or sends to them. */
+    public BitSet eventSignals() {
+        BitSet events = new BitSet();
+        events.set(0, inputs.size());
+        events.set(inputs.size() + tracked.size(), inputs.size() + tracked.size() + sentEvents);
+        return events;
     }
 
     public List<LineCondition> observedConditions() {

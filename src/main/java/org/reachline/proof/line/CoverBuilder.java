@@ -61,7 +61,7 @@ public final class CoverBuilder {
         ALL
     }
 
-    /** @param plainBoundaries one for each station. Each interface shows at least that of its own. */
+    /** @param plainBoundaries one for each station. An interface that hides some observable of its own has no assumptions. */
     public CoverBuilder(
             StationLine line,
             List<Boundary> plainBoundaries,
@@ -87,6 +87,11 @@ public final class CoverBuilder {
 
     public boolean isExact(int station) {
         return places.exact.get(station);
+    }
+
+    /** Whether each of the cover's markings tells if a condition holds. */
+    public boolean knows(LineCondition condition) {
+        return places.bound(condition, true).equals(places.bound(condition, false));
     }
 
     /** Adds the fact that a condition, which is given for each mode, may hold, or that it surely does. */
@@ -278,9 +283,7 @@ public final class CoverBuilder {
                 transitions.standingFor(
                         boundary.inputs().get(port.input()).transitions().get(mode)),
                 !isExact(port.station()),
-                allowed == null
-                        ? null
-                        : new CoverMode.Arrivals(places.bounds(port.station(), boundary.observables(), true), allowed));
+                allowed == null || !boundary.observedConditions().stream().allMatch(this::knows) ? null : new CoverMode.Arrivals(places.bounds(port.station(), boundary.observables(), true), allowed));
     }
 
     private List<CoverSwitch> switchesOf(Map<Integer, Integer> modeOf) {

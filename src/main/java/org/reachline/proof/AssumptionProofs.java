@@ -39,7 +39,7 @@ final class AssumptionProofs {
 
     void prove(Effort effort) {
         // A larger budget seldom helps a guess that had to be widened, so that waits for the last pass.
-        if (provedAsGuessed || (effort.hasLemmas() && effort != Effort.ALL && allKept)) {
+        if (provedAsGuessed || (effort.hasLemmas() && effort != Effort.ALL && allKept) || effort == Effort.LEMMAS) {
             return;
         }
         Map<Port, Set<BitSet>> assumed = new HashMap<>();

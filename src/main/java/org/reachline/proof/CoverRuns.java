@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers queries on covers, each once for a model, and from the store if an earlier check has. A search that meets its budget leaves
- * nothing in the store. Thread-safe.
+ * no answer in the store. Thread-safe.
  */
 final class CoverRuns {
     private static final Logger LOG = LoggerFactory.getLogger(CoverRuns.class);
@@ -30,6 +30,10 @@ final class CoverRuns {
 
     private final Resources resources;
     private final Map<Job, Run> runs = new ConcurrentHashMap<>();
+
+    private final LargeShapes largeShapes;
+    private volatile boolean guessesSizes = true;
+    private volatile boolean hasGuessed;
 
     /** @param fromStore whether an earlier check has found it */
     record Solved<A>(A answer, boolean fromStore) {}
@@ -47,6 +51,13 @@ final class CoverRuns {
 
     CoverRuns(Resources resources) {
         this.resources = resources;
+        largeShapes = new LargeShapes(resources.store());
+    }
+
+    /** Has each search made from now on, however others of its shape have fared. Returns whether any has been left out. */
+    boolean stopGuessingSizes() {
+        guessesSizes = false;
+        return hasGuessed;
     }
 
     /** Returns nothing if the budget or the memory is too small. */
@@ -55,8 +66,7 @@ final class CoverRuns {
         run.lock.lock();
         try {
             if (run.solved == null && mostWork > run.spentInVain) {
-                run.solved = solveAnew(net, query, mostWork).orElse(null);
-                run.spentInVain = mostWork;
+                solveAnew(net, query, mostWork, run);
             }
             return Optional.ofNullable(run.solved)
                     .map(known -> new Solved<>(query.answerType().cast(known.answer()), known.fromStore()));
@@ -66,28 +76,36 @@ final class CoverRuns {
     }
 
     /** An interface is always stored, so that a result can tell which stations are unchanged. */
-    private <A> Optional<Solved<A>> solveAnew(CoverNet net, CoverQuery<A> query, long mostWork) {
+    private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
+        boolean isInterface = query instanceof InterfaceQuery;
+        if (!isInterface && run.spentInVain == 0 && search(net, query, TRIFLING_WORK, run).isPresent()) {
+            return;
+        }
         Store store = resources.store();
-        if (store.equals(Store.NONE)) {
-            return search(net, query, mostWork);
-        }
-        Optional<Solved<A>> quick =
-                query instanceof InterfaceQuery ? Optional.empty() : search(net, query, TRIFLING_WORK);
-        if (quick.isPresent()) {
-            return quick;
-        }
-        byte[] key = CoverKeys.of(net, query);
+        byte[] key = store.equals(Store.NONE) ? new byte[0] : CoverKeys.of(net, query);
         Optional<byte[]> stored = store.get(key);
         if (stored.isPresent()) {
-            return Optional.of(new Solved<>(Cbor.read(stored.orElseThrow(), query.answerType()), true));
+            run.solved = new Solved<>(Cbor.read(stored.orElseThrow(), query.answerType()), true);
+        } else if (guessesSizes && !isInterface && largeShapes.has(net, query, mostWork)) {
+            hasGuessed = true;
+        } else {
+            search(net, query, mostWork, run).ifPresent(whole -> store.put(key, Cbor.write(whole)));
         }
-        Optional<Solved<A>> found = search(net, query, mostWork);
-        found.ifPresent(whole -> store.put(key, Cbor.write(whole.answer())));
-        return found;
     }
 
-    private <A> Optional<Solved<A>> search(CoverNet net, CoverQuery<A> query, long mostWork) {
-        return explore(net, mostWork, search -> Optional.of(new Solved<>(query.answer(search), false)));
+    private <A> Optional<A> search(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
+        Optional<A> answer = explore(net, mostWork, search -> {
+            try {
+                return Optional.of(query.answer(search));
+            } finally {
+                if (search.work() > mostWork && mostWork > TRIFLING_WORK) {
+                    largeShapes.add(net, query, mostWork);
+                }
+            }
+        });
+        run.solved = answer.map(own -> new Solved<>(own, false)).orElse(null);
+        run.spentInVain = mostWork;
+        return answer;
     }
 
     /** Does some work with a new search, and keeps nothing. Returns nothing if the budget or the memory is too small. */

@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.StationLine;
 import java.util.stream.Stream;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
@@ -28,17 +29,27 @@ final class InstantLoopSearch {
     /** @param suspects all transitions that may fire infinitely often in one instant, if only the followed switches are taken */
     static boolean rulesOut(ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {
         StationGraph graph = cluster.graph;
-        BitSet read = graph.withThoseReadBy(only(station));
-        cluster.modes.stream()
-                .flatMap(mode -> cluster.line.switchesFrom(mode).stream())
-                .filter(change -> followed.test(change)
-                        && !change.keeps(cluster.line.stations().get(station)))
-                .forEach(change -> read.or(change.guard().readStations()));
-        BitSet slice = union(only(station), without(read, graph.composite));
-        return Stream.of(only(station), slice)
-                .map(exact -> cluster.rungs.rung("", exact, slice, 1, Effort.LEMMAS.sliceWork))
+        BitSet near = union(only(station), without(graph.withThoseReadBy(only(station)), graph.composite));
+        BitSet far = union(near, without(readBySwitchesOf(station, cluster, followed), graph.composite));
+        long work = Effort.LEMMAS.sliceWork;
+        return Stream.of(
+                        cluster.rungs.rung("", only(station), near, 1, work),
+                        cluster.rungs.rung("", only(station), far, 1, work),
+                        cluster.rungs.rung("", far, far, 1, work))
                 .distinct()
                 .anyMatch(rung -> !cluster.isTooLarge(PathQuery.class, rung) && rulesOutOn(rung, cluster, station, suspects, followed));
+    }
+
+    /** Returns the stations that those switches read which start a station or take it away. */
+    private static BitSet readBySwitchesOf(int station, ModeCluster cluster, Predicate<LineSwitch> followed) {
+        StationLine line = cluster.line;
+        BitSet read = new BitSet();
+        cluster.modes.stream()
+                .flatMap(mode -> line.switchesFrom(mode).stream())
+                .filter(change -> followed.test(change) && !change.keeps(line.stations().get(station)))
+                .filter(change -> IntStream.of(change.source(), change.target()).anyMatch(mode -> line.mode(mode).stations().get(station)))
+                .forEach(change -> read.or(change.guard().readStations()));
+        return read;
     }
 
     private static boolean rulesOutOn(Rung rung, ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {

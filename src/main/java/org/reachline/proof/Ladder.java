@@ -1,5 +1,6 @@
 package org.reachline.proof;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -64,8 +65,10 @@ public final class Ladder implements Decider {
             if (effort == Effort.LEMMAS) {
                 beforeLargePasses.decide(board, resources);
             }
-            if (!board.isDecided()) {
-                climb.get().pass(effort);
+            if (effort == Effort.ALL && !board.isDecided() && runs.stopGuessingSizes()) {
+                Stream.concat(Stream.of(climb.get()), ungrouped.get().stream()).forEach(Climb::forgetExcesses);
+            }
+            if (!board.isDecided()) { climb.get().pass(effort);
             }
             if (!board.isDecided() && effort != Effort.SLICES) {
                 ungrouped.get().ifPresent(other -> other.pass(effort));
@@ -144,6 +147,10 @@ public final class Ladder implements Decider {
                 doAll(work);
             } while (!known.equals(winningEntries()) && !board.isDecided());
             safety.postUnenteredModes();
+        }
+
+        void forgetExcesses() {
+            clusters.forEach(ModeCluster::forgetExcesses);
         }
 
         private void proveLemmas(int index, Effort effort) {

@@ -1,5 +1,8 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.LineCondition;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.atomic.AtomicReference;
 import org.reachline.proof.line.Boundaries;
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
@@ -33,7 +36,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Some modes that are proved together, since switches carry state among them and to no other. It has their stations' interfaces, and what
- * is proved of them so far. Thread-safe, but only one thread at a time adds lemmas.
+ * is proved of them so far. Thread-safe, but nothing else adds lemmas while its assumptions are proved.
  */
 final class ModeCluster {
     private static final Logger LOG = LoggerFactory.getLogger(ModeCluster.class);
@@ -60,7 +63,7 @@ final class ModeCluster {
     private final Reads faults;
     private final Map<Optional<ProgressProofs.AllPaths>, Supplier<ProgressProofs>> progressProofs =
             new ConcurrentHashMap<>();
-    private final Map<Fairness, Supplier<RunOutProofs>> runOutProofs = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable Supplier<RunOutProofs>> runOutProofs = new AtomicReference<>();
     private Lemmas reviewed = Lemmas.NONE;
     private final List<Excess> excesses = new CopyOnWriteArrayList<>();
 
@@ -175,10 +178,24 @@ final class ModeCluster {
     /** Has progress proved anew if there are new lemmas. Nothing else uses the cluster meanwhile. */
     void reviewProgress() {
         if (!lemmas.equals(reviewed)) {
-            progressProofs.clear();
-            runOutProofs.clear();
-            reviewed = lemmas;
+            forgetProgress();
         }
+    }
+
+    /** Has all tried again that seemed too large. Nothing else uses the cluster meanwhile. */
+    void forgetExcesses() {
+        excesses.clear();
+        forgetProgress();
+    }
+
+    private void forgetProgress() {
+        progressProofs.clear();
+        runOutProofs.set(null);
+        reviewed = lemmas;
+    }
+
+    synchronized void addInvariant(int mode, LineCondition invariant) {
+        lemmas = lemmas.withInvariant(mode, invariant);
     }
 
     /** Proves what comes on some path or on all, once for each kind of paths. */
@@ -190,15 +207,17 @@ final class ModeCluster {
     }
 
     RunOutProofs runOutProofs(TimeProofs time) {
-        Fairness declared = board.questions().properties().stream()
+        runOutProofs.compareAndSet(null, Suppliers.memoize(() -> new RunOutProofs(this, time, declaredFairness())));
+        return requireNonNull(runOutProofs.get()).get();
+    }
+
+    private Fairness declaredFairness() {
+        return board.questions().properties().stream()
                 .map(property -> property.claim().scope())
                 .filter(scope -> !scope.isLocal() && scope.hasFairness())
                 .map(ClaimScope::fairness)
                 .findFirst()
                 .orElse(Fairness.NONE);
-        return runOutProofs
-                .computeIfAbsent(declared, _ -> Suppliers.memoize(() -> new RunOutProofs(this, time, declared)))
-                .get();
     }
 
     /** Begins a cover whose interfaces also show what a question reads. It is sure to be built. */
@@ -228,7 +247,7 @@ final class ModeCluster {
     }
 
     private List<Boundary> boundariesOn(Rung rung, Reads reads) {
-        if (isWholeLine(rung) || !rung.isNarrow()) {
+        if (isWholeLine(rung)) {
             return boundaries;
         }
         BitSet watched = new Reads(List.of(), reads.steps()).stations(line, modes);
@@ -251,7 +270,7 @@ final class ModeCluster {
         CoverBuilder builder = new CoverBuilder(line, boundaries, modes, alone, Map.of(), source.lemmas);
         builder.watch(source.boundary);
         Cover cover = builder.build();
-        return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES, Boolean.getBoolean("nomem") ? new BitSet() : source.boundary.eventSignals(), source.boundary.quietInputs()), INTERFACE_WORK)
+        return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES, source.boundary.eventSignals(), source.boundary.quietInputs()), INTERFACE_WORK)
                 .map(solved -> {
                     LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()

@@ -16,11 +16,6 @@ record Rung(String words, BitSet exact, BitSet stations, int mostZones, long mos
         return new Rung(words, exact, stations, most, mostWork);
     }
 
-    /** Whether its interfaces show only what its own stations need. That costs an interface for each slice, which the first passes spare. */
-    boolean isNarrow() {
-        return mostWork > Long.getLong("narrow", 0);
-    }
-
     /** Whether it is one of the last, which give up no more than they must. */
     boolean isPrecise() {
         return mostZones > 1 && mostWork > Effort.LARGE_LINE.sliceWork;

@@ -1,5 +1,10 @@
 package org.reachline.proof;
 
+import org.reachline.proof.line.ModeOfLine;
+import org.reachline.model.Transition;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.StateFormula.Fires;
@@ -9,9 +14,16 @@ import org.reachline.proof.line.StationLine;
 
 /** Something that each reachable state of one mode must keep, or each of its steps. */
 record SafetyDuty(int mode, Subject subject) {
+    private static final int MOST_LEVELS = 32;
+
     /** Is equal in all modes that ask the same. */
     sealed interface Subject {
         Reads reads();
+
+        /** Returns the levels of buffers that their interfaces should tell apart for it. */
+        default Reads levels(ModeCluster cluster) {
+            return Reads.NOTHING;
+        }
 
         /** Returns the stations that its proof begins with. */
         BitSet home(StationLine line, List<Integer> modes);
@@ -52,7 +64,32 @@ record SafetyDuty(int mode, Subject subject) {
         @Override
         public BitSet home(StationLine line, List<Integer> modes) {
             BitSet receivers = new Reads(List.of(), List.of(taking)).stations(line, modes);
-            return receivers.isEmpty() ? reads().stations(line, modes) : receivers;
+            return receivers.isEmpty() ? reads().stations(line, modes) : receivers; }
+
+        /** Senders stop at a mark, and the room below it must hold what is then on its way. So each level up to the mark counts. */
+        @Override
+        public Reads levels(ModeCluster cluster) {
+            Set<LineCondition> levels = new LinkedHashSet<>();
+            for (int mode : cluster.modes) {
+                ModeOfLine own = cluster.line.mode(mode);
+                taking.transitions().get(mode).stream()
+                        .filter(index -> cluster.graph.counting.get(own.stationOf()[index]))
+                        .flatMap(index -> own.net().transitions().get(index).takes().stream())
+                        .forEach(take -> IntStream.range(take.weight() + 1, markOf(take, own))
+                                .mapToObj(level -> new Transition.Test(take.place(), level, true).formula())
+                                .forEach(level -> levels.add(cluster.line.condition(mode, level))));
+            }
+            return new Reads(List.copyOf(levels), List.of());
+        }
+
+        /** Returns the highest level of a place that a guard tests, among those near enough to what is taken. */
+        private static int markOf(Transition.Take take, ModeOfLine mode) {
+            return mode.net().transitions().stream()
+                    .flatMap(Transition::tests)
+                    .filter(test -> test.place() == take.place() && test.threshold() <= take.weight() + MOST_LEVELS)
+                    .mapToInt(Transition.Test::threshold)
+                    .max()
+                    .orElse(0);
         }
     }
 }

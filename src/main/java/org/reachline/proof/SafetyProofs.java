@@ -151,7 +151,7 @@ final class SafetyProofs {
                 duties.stream().map(SafetyDuty::subject).distinct().toList();
         CoverBuilder builder = cluster.newCover(
                 rung,
-                Reads.allOf(subjects.stream().map(SafetyDuty.Subject::reads).toList()));
+                Reads.allOf(subjects.stream().flatMap(subject -> Stream.of(subject.reads(), subject.levels(cluster))).toList()));
         Map<SafetyDuty.Subject, SafetyQuery.Check> patterns = new HashMap<>();
         subjects.forEach(subject -> patterns.put(subject, checkOf(subject, builder)));
         Cover cover = builder.build();
@@ -174,7 +174,7 @@ final class SafetyProofs {
                 post(duty, rung.words());
             }
             if (duty.subject() instanceof SafetyDuty.Always always) {
-                cluster.lemmas = cluster.lemmas.withInvariant(duty.mode(), always.condition());
+                cluster.addInvariant(duty.mode(), always.condition());
             }
         }
     }

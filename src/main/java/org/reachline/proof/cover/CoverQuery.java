@@ -14,4 +14,9 @@ public sealed interface CoverQuery<A> permits SafetyQuery, WaitQuery, InterfaceQ
     A answer(CoverSearch search);
 
     Class<A> answerType();
+
+    /** Returns how many zones most markings may have before they become a hull. */
+    default int mostZones() {
+        return 1;
+    }
 }

@@ -36,6 +36,11 @@ public record WaitQuery(WaitSides sides, boolean shortest, long limit, int zones
     }
 
     @Override
+    public int mostZones() {
+        return zonesOutside;
+    }
+
+    @Override
     public long horizon() {
         return limit == Long.MAX_VALUE ? 0 : limit;
     }

@@ -1,0 +1,57 @@
+package org.reachline.proof;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.reachline.platform.store.Store;
+import org.reachline.proof.cover.CoverMode;
+import org.reachline.proof.cover.CoverNet;
+import org.reachline.proof.cover.CoverQuery;
+
+/**
+ * Remembers the shapes of covers whose searches have passed a budget. Other recipes of a line, and its next revision, have covers of the same
+ * shapes with other times, and would mostly pass it too. That is only a guess, so the ladder's last pass does without it. Thread-safe.
+ */
+final class LargeShapes {
+    private static final String KIND = "large shape 1\n";
+
+    /** A search with a smaller budget costs too little to remember in the store. */
+    private static final long LEAST_STORED_WORK = 1_000_000;
+
+    private final Store store;
+    private final Set<String> known = ConcurrentHashMap.newKeySet();
+
+    LargeShapes(Store store) {
+        this.store = store;
+    }
+
+    boolean has(CoverNet net, CoverQuery<?> query, long mostWork) {
+        String shape = shapeOf(net, query, mostWork);
+        return known.contains(shape)
+                || (mostWork >= LEAST_STORED_WORK && store.get(shape.getBytes(UTF_8)).isPresent());
+    }
+
+    void add(CoverNet net, CoverQuery<?> query, long mostWork) {
+        String shape = shapeOf(net, query, mostWork);
+        if (known.add(shape) && mostWork >= LEAST_STORED_WORK) {
+            store.put(shape.getBytes(UTF_8), new byte[0]);
+        }
+    }
+
+    private static String shapeOf(CoverNet net, CoverQuery<?> query, long mostWork) {
+        CoverMode first = net.modes().getFirst();
+        return KIND
+                + List.of(
+                        query.getClass().getSimpleName(),
+                        query.mostZones(),
+                        mostWork,
+                        net.tokenLimits().stream().sorted().toList(),
+                        net.modes().stream().map(mode -> mode.transitions().size()).sorted().toList(),
+                        net.switches().size(),
+                        net.surePaths().size(),
+                        first.facts().size(),
+                        first.signals().size());
+    }
+}

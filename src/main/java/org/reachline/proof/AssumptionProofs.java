@@ -30,7 +30,7 @@ final class AssumptionProofs {
     private final ModeCluster cluster;
     private final Map<Port, Set<BitSet>> guess;
     private boolean provedAsGuessed;
-    private boolean allKept;
+    
 
     AssumptionProofs(ModeCluster cluster, Map<Port, Set<BitSet>> guess) {
         this.cluster = cluster;
@@ -39,13 +39,13 @@ final class AssumptionProofs {
 
     void prove(Effort effort) {
         // A larger budget seldom helps a guess that had to be widened, so that waits for the last pass.
-        if (provedAsGuessed || (effort.hasLemmas() && effort != Effort.ALL && allKept) || effort == Effort.LEMMAS) {
+        if (provedAsGuessed || !effort.waitsForInvariants()) {
             return;
         }
         Map<Port, Set<BitSet>> assumed = new HashMap<>();
         guess.forEach((port, values) -> assumed.put(port, new HashSet<>(values)));
         assumed.keySet().removeIf(port -> !cluster.graph.stations.get(port.station()));
-        int guessed = assumed.size();
+        
         for (int round = 0; ; round++) {
             Lemmas granted = lemmasWith(assumed);
             boolean allPass = true;
@@ -59,7 +59,7 @@ final class AssumptionProofs {
             if (allPass) {
                 cluster.lemmas = granted;
                 provedAsGuessed = round == 0;
-                allKept = assumed.size() == guessed;
+                
                 return;
             }
         }

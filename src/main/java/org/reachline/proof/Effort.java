@@ -22,6 +22,11 @@ enum Effort {
         this.preciseWork = preciseWork;
     }
 
+    /** Invariants are lemmas for the rest, so they come first. In the middle passes, a hard one must not hold that up. */
+    boolean waitsForInvariants() {
+        return !hasLemmas() || this == ALL;
+    }
+
     boolean hasLemmas() {
         return compareTo(LEMMAS) >= 0;
     }

@@ -115,11 +115,11 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        /** Invariants come first, since they are lemmas for the rest. In the middle passes, a hard one must not hold that up. The pass with lemmas has no new search of the line to wait for. */
+        /** The pass with lemmas has no new search of the line to wait for. */
         void pass(Effort effort) {
             List<Runnable> invariants = new ArrayList<>();
             IntStream.range(0, clusters.size()).forEach(index -> invariants.add(() -> proveLemmas(index, effort)));
-            if (!effort.hasLemmas() || effort == Effort.ALL) {
+            if (effort.waitsForInvariants()) {
                 doAll(invariants);
                 safety.postUnenteredModes();
                 clusters.forEach(ModeCluster::reviewProgress);

@@ -123,6 +123,11 @@ final class ModeCluster {
         return rung.stations().equals(graph.stations);
     }
 
+    /** Whether a run that breaks a proof on a rung may well be a real one. */
+    boolean canGuideRuns(Rung rung) {
+        return isWholeLine(rung) && StationGraph.without(graph.deep, rung.exact()).isEmpty();
+    }
+
     /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice with a small budget gets hulls only if it is too large without. */
     boolean mayFit(Class<?> kind, Rung rung) {
         boolean isSliceOfHulls = rung.mostZones() == 1 && rung.mostWork() <= Effort.SLICES.sliceWork;

@@ -47,8 +47,7 @@ final class PathProofs {
 
     /** One search of the line answers all goals. */
     void proveTogether() {
-        cluster.rungs.lines(new BitSet(), effort).stream()
-                .limit(1)
+        cluster.rungs.commonLines(effort)
                 .forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
     }
 
@@ -73,7 +72,7 @@ final class PathProofs {
         work.add(() -> {
             attemptOnEachStation(builtIn);
             cluster.rungs.lines(new BitSet(), effort).stream()
-                    .skip(1)
+                    .skip(cluster.rungs.commonLines(effort).size())
                     .forEach(line -> attempt(line, builtIn, Reads.NOTHING));
         });
         return work;
@@ -142,7 +141,7 @@ final class PathProofs {
                                 cover.lineModesOf(proofs.everywhere().get(2 * index)),
                                 cover.lineModesOf(proofs.atEntry().get(2 * index)),
                                 rung.words());
-                if (cluster.isWholeLine(rung)) {
+                if (cluster.canGuideRuns(rung)) {
                     refute(
                             rung,
                             reads,

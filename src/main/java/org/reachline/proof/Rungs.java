@@ -22,6 +22,8 @@ final class Rungs {
     /** A question with more neighbours gets no slice for each. */
     private static final int MOST_SINGLE_NEIGHBOURS = 12;
 
+    private static final String ON_INTERFACES = "the whole line on interfaces";
+
     private final StationGraph graph;
 
     Rungs(StationGraph graph) {
@@ -39,7 +41,7 @@ final class Rungs {
         return slices(both(own, graph.composite).cardinality() > 1 ? without(own, graph.composite) : own, own, effort);
     }
 
-    /** With lemmas, a slice comes first with interfaces for its buffers, and at last without any. */
+    /** In the later passes, a slice comes first with interfaces for its buffers, and at last without any. */
     List<Rung> slices(BitSet exact, BitSet own, Effort effort) {
         List<BitSet> slices = stationsOfSlices(own, effort);
         Set<Rung> rungs = new LinkedHashSet<>();
@@ -104,17 +106,30 @@ final class Rungs {
         Stream.iterate(own, widened).limit(MOST_LAYERS + 1).forEach(slices::add);
     }
 
-    /** Returns the rungs that have all stations. Without timers or interfaces it is one with a small budget, since the exact engines do a large one better. */
+    /**
+     * Returns the rungs that have all stations, and that serve any question. Deep buffers are interfaces at first. Without timers or interfaces it is
+     * one with a small budget, since the exact engines do a large one better.
+     */
+    List<Rung> commonLines(Effort effort) {
+        if (effort.lineWork == 0) {
+            return List.of();
+        }
+        if (!graph.timed && graph.composite.isEmpty()) {
+            return List.of(line(new BitSet(), MANY_ZONES, Effort.SLICES.sliceWork));
+        }
+        return Stream.of(
+                        rung(ON_INTERFACES, without(graph.counting, graph.deep), graph.stations, 1, effort.lineWork),
+                        line(new BitSet(), 1, effort.lineWork))
+                .skip(graph.deep.isEmpty() ? 1 : 0)
+                .toList();
+    }
+
+    /** Returns those, and then the others that have all stations. */
     List<Rung> lines(BitSet own, Effort effort) {
-        Set<Rung> rungs = new LinkedHashSet<>();
+        Set<Rung> rungs = new LinkedHashSet<>(commonLines(effort));
         BitSet ownComposite = both(own, graph.composite);
-        if (effort.lineWork > 0 && (graph.timed || !graph.composite.isEmpty())) {
-            rungs.add(line(new BitSet(), 1, effort.lineWork));
-            if (ownComposite.cardinality() == 1) {
-                rungs.add(line(ownComposite, 1, Math.min(effort.lineWork, 10 * Effort.LARGE_LINE.lineWork)));
-            }
-        } else if (effort.lineWork > 0) {
-            rungs.add(line(new BitSet(), MANY_ZONES, Effort.SLICES.sliceWork));
+        if (effort.lineWork > 0 && ownComposite.cardinality() == 1) {
+            rungs.add(line(ownComposite, 1, Math.min(effort.lineWork, 10 * Effort.LARGE_LINE.lineWork)));
         }
         if (effort.preciseWork > 0 && graph.timed) {
             rungs.add(line(new BitSet(), MANY_ZONES, effort.preciseWork));
@@ -125,7 +140,7 @@ final class Rungs {
     }
 
     private Rung line(BitSet exact, int mostZones, long mostWork) {
-        String words = exact.equals(graph.composite) ? "the whole line" : "the whole line on interfaces";
+        String words = exact.equals(graph.composite) ? "the whole line" : ON_INTERFACES;
         return rung(words, union(exact, graph.counting), graph.stations, mostZones, mostWork);
     }
 }

@@ -109,9 +109,7 @@ final class SafetyProofs {
             if (cluster.lemmas.equals(before)) {
                 climb(
                         cluster,
-                        cluster.rungs.lines(new BitSet(), effort).stream()
-                                .limit(1)
-                                .toList(),
+                        cluster.rungs.commonLines(effort),
                         wanted);
             }
             if (cluster.lemmas.equals(before)) {
@@ -140,7 +138,7 @@ final class SafetyProofs {
             if (!left.isEmpty() && cluster.mayFit(SafetyQuery.class, rung)) {
                 attempt(cluster, rung, left);
             }
-            if (cluster.isWholeLine(rung) && cluster.mayFit(SafetyQuery.class, rung)) {
+            if (cluster.canGuideRuns(rung) && cluster.mayFit(SafetyQuery.class, rung)) {
                 left.forEach(duty -> seekBreaking(cluster, rung, duty));
             }
         }

@@ -12,11 +12,16 @@ import org.reachline.proof.line.StationLine;
 
 /** The stations of some modes: of which kinds they are, and which read and drive which. Immutable: callers change none of its sets. */
 final class StationGraph {
+    private static final int DEEP_TOKENS = 8;
+
     final BitSet stations = new BitSet();
     final BitSet composite = new BitSet();
 
     /** The others that hold many tokens, as buffers and belts do. An interface forgets how many. */
     final BitSet counting = new BitSet();
+
+    /** The counting ones that start with so many tokens, or move so many at once, that they multiply the line's markings. */
+    final BitSet deep = new BitSet();
 
     /** Those that the guards of urgent switches read. In a slice without them, time may be frozen anywhere. */
     final BitSet freezing = new BitSet();
@@ -38,8 +43,8 @@ final class StationGraph {
                 .forEach(change -> freezing.or(change.guard().readStations()));
         stations.stream().mapToObj(line.stations()::get).forEach(station -> {
             composite.set(station.index(), station.composite());
-            counting.set(station.index(), line.isCounting(station));
-        });
+            counting.set(station.index(), line.isCounting(station)); });
+        deep.and(counting);
         timed = modes.stream()
                 .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
                 .anyMatch(stop -> stop > 0);
@@ -50,6 +55,9 @@ final class StationGraph {
         for (int index = 0; index < mode.stationOf().length; index++) {
             int station = mode.stationOf()[index];
             Transition transition = mode.net().transitions().get(index);
+            if (transition.takes().stream().anyMatch(take -> Math.max(take.weight(), mode.net().places().get(take.place()).tokens()) >= DEEP_TOKENS)) {
+                deep.set(station);
+            }
             mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
             transition.triggers().stream()
                     .flatMap(List::stream)

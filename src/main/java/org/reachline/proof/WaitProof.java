@@ -123,7 +123,7 @@ final class WaitProof {
                 if (bound.proved()) {
                     judged.forEach(index -> note(index, bound.time(), lower, rung));
                     post();
-                } else if (cluster.isWholeLine(rung) && sought.add(List.of(judged, lower))) {
+                } else if (cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
                     cluster.refuter.seek(cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
                 }
             });

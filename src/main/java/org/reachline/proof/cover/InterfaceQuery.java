@@ -1,5 +1,6 @@
 package org.reachline.proof.cover;
 
+import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ import org.reachline.proof.cover.CoverTransition.Start;
  * Asks for the {@link Automaton} of the one station that a cover has exactly, over all the cover's facts and signals.
  *
  * <p>A switch that does not keep the station leads to the target's declared phase. Any other keeps the phase. It restarts the automaton's
- * clock only in the phases in which some such switch may restart a running clock of the station.
+ * clock only in the phases in which some such switch may restart a running clock of the station, and there only if that
+ * serves: to keep the phase's cap, or because a fact shows that clock's place.
  *
  * @param mostPhases the search gives up if there are more
  * @param events the signals of which a phase remembers the last ones, so that it knows whether the station has taken a part or given it away
@@ -37,13 +39,15 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
     public Automaton answer(CoverSearch search) {
         CoverGraph graph = search.newGraph(0);
         Recorder recorder = new Recorder(graph, this);
-        for (int before = -1; before != recorder.restarting.size(); ) {
-            before = recorder.restarting.size();
-            recorder.forgetTimes();
-            search.forgetZones();
-            search.run(graph, recorder);
+        record(search, graph, recorder);
+        if (recorder.letUnboundedPhasesRunOn()) {
+            record(search, graph, recorder);
         }
         return PhaseMerger.merge(recorder.automaton());
+    }
+
+    private static void record(CoverSearch search, CoverGraph graph, Recorder recorder) {
+        for (int before = -1; before != recorder.restarting.size(); ) { before = recorder.restarting.size(); recorder.forgetTimes(); search.forgetZones(); search.run(graph, recorder); }
     }
 
     /** The tag is the number of a {@link History}. */
@@ -70,6 +74,12 @@ private final Map<History, Integer> tags = new HashMap<>(); private final Long2I
         private final List<Set<Idling>> idling = new ArrayList<>();
 
         private final Set<Phase> restarting = new HashSet<>();
+
+        /** Those in which a switch may restart the clock of a place that a fact shows. The automaton's clock must not be older than that. */
+        private final Set<Phase> showingTimers = new HashSet<>();
+
+        /** Those whose clock runs on through all other switches. */
+        private final Set<Phase> runningOn = new HashSet<>();
 
         private record Idling(Phase phase, Label label) {}
 
@@ -131,15 +141,30 @@ private final Map<History, Integer> tags = new HashMap<>(); private final Long2I
                 if (change.kept().equals(change.keptClocks())) {
                     return tag;
                 }
-                if (Arrays.stream(graph.deadlines(source).places).anyMatch(move.restarts()::get)) {
-                    restarting.add(phaseOf(source, tag));
-                }
+                Arrays.stream(graph.deadlines(source).places).filter(move.restarts()::get).forEach(place -> noteRestart(place, source, phaseOf(source, tag)));
                 return restarting.contains(phaseOf(source, tag)) ? tag | RESTART : tag;
             }
             if (isIdle(source, move, target) || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
                 return tag;
             }
             return RESTART | tagsAfterMoves.computeIfAbsent((long) tag << Integer.SIZE | move.id(), _ -> tagAfter(histories.get(tag), move));
+        }
+
+        private void noteRestart(int place, int marking, Phase phase) {
+            if (graph.net.modes().get(graph.mode(marking)).facts().contains(Logic.marked(place))) {
+                showingTimers.add(phase);
+            }
+            if (showingTimers.contains(phase) || !runningOn.contains(phase)) {
+                restarting.add(phase);
+            }
+        }
+
+        /** A restart would only hide how long such a phase lasts at least. Returns whether there is any. */
+        boolean letUnboundedPhasesRunOn() {
+            Sets.difference(restarting, showingTimers).stream()
+                    .filter(phase -> stays.stream().allMatch(own -> own.getOrDefault(phase, Automaton.UNBOUNDED) == Automaton.UNBOUNDED))
+                    .forEach(runningOn::add);
+            return restarting.removeAll(runningOn);
         }
 
         private boolean isIdle(int source, CoverMove step, int target) {

@@ -30,22 +30,24 @@ final class AssumptionProofs {
     private final ModeCluster cluster;
     private final Map<Port, Set<BitSet>> guess;
     private boolean provedAsGuessed;
-    
 
     AssumptionProofs(ModeCluster cluster, Map<Port, Set<BitSet>> guess) {
         this.cluster = cluster;
         this.guess = guess;
     }
 
+    /** Larger slices seldom help a guess that had to be widened, so they wait for the last pass. */
     void prove(Effort effort) {
-        // A larger budget seldom helps a guess that had to be widened, so that waits for the last pass.
-        if (provedAsGuessed || !effort.waitsForInvariants()) {
-            return;
+        if (!provedAsGuessed && (!effort.hasLemmas() || effort == Effort.ALL)) {
+            proveWith(effort.hasLemmas() ? Effort.LEMMAS : effort);
         }
+    }
+
+    private void proveWith(Effort effort) {
         Map<Port, Set<BitSet>> assumed = new HashMap<>();
         guess.forEach((port, values) -> assumed.put(port, new HashSet<>(values)));
         assumed.keySet().removeIf(port -> !cluster.graph.stations.get(port.station()));
-        
+
         for (int round = 0; ; round++) {
             Lemmas granted = lemmasWith(assumed);
             boolean allPass = true;
@@ -59,7 +61,7 @@ final class AssumptionProofs {
             if (allPass) {
                 cluster.lemmas = granted;
                 provedAsGuessed = round == 0;
-                
+
                 return;
             }
         }

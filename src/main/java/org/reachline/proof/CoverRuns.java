@@ -78,7 +78,9 @@ final class CoverRuns {
     /** An interface is always stored, so that a result can tell which stations are unchanged. */
     private <A> void solveAnew(CoverNet net, CoverQuery<A> query, long mostWork, Run run) {
         boolean isInterface = query instanceof InterfaceQuery;
-        if (!isInterface && run.spentInVain == 0 && search(net, query, TRIFLING_WORK, run).isPresent()) {
+        if (!isInterface
+                && run.spentInVain == 0
+                && search(net, query, TRIFLING_WORK, run).isPresent()) {
             return;
         }
         Store store = resources.store();

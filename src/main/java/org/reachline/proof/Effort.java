@@ -10,7 +10,7 @@ enum Effort {
     LEMMAS(3_000_000, 4_000_000, 0),
     LARGE_LINE(3_000_000, 40_000_000, 0),
     /** Larger slices and lines, and the line without interfaces or hulls. */
-    ALL(20_000_000, 1_500_000_000, 20_000_000);
+    ALL(60_000_000, 1_500_000_000, 20_000_000);
 
     final long sliceWork;
     final long lineWork;
@@ -20,11 +20,6 @@ enum Effort {
         this.sliceWork = sliceWork;
         this.lineWork = lineWork;
         this.preciseWork = preciseWork;
-    }
-
-    /** Invariants are lemmas for the rest, so they come first. In the middle passes, a hard one must not hold that up. */
-    boolean waitsForInvariants() {
-        return !hasLemmas() || this == ALL;
     }
 
     boolean hasLemmas() {

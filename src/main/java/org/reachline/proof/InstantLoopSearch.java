@@ -1,7 +1,5 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.StationLine;
-import java.util.stream.Stream;
 import static org.reachline.proof.StationGraph.only;
 import static org.reachline.proof.StationGraph.union;
 import static org.reachline.proof.StationGraph.without;
@@ -10,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.PathFormula;
 import org.reachline.proof.cover.PathQuery;
@@ -18,6 +17,7 @@ import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
+import org.reachline.proof.line.StationLine;
 
 /**
  * Rules out that a station fires for ever in one instant, where the {@link ZenoProof} cannot. A station that a switch starts afresh might move at
@@ -37,7 +37,8 @@ final class InstantLoopSearch {
                         cluster.rungs.rung("", only(station), far, 1, work),
                         cluster.rungs.rung("", far, far, 1, work))
                 .distinct()
-                .anyMatch(rung -> !cluster.isTooLarge(PathQuery.class, rung) && rulesOutOn(rung, cluster, station, suspects, followed));
+                .anyMatch(rung -> !cluster.isTooLarge(PathQuery.class, rung)
+                        && rulesOutOn(rung, cluster, station, suspects, followed));
     }
 
     /** Returns the stations that those switches read which start a station or take it away. */
@@ -46,13 +47,16 @@ final class InstantLoopSearch {
         BitSet read = new BitSet();
         cluster.modes.stream()
                 .flatMap(mode -> line.switchesFrom(mode).stream())
-                .filter(change -> followed.test(change) && !change.keeps(line.stations().get(station)))
-                .filter(change -> IntStream.of(change.source(), change.target()).anyMatch(mode -> line.mode(mode).stations().get(station)))
+                .filter(change ->
+                        followed.test(change) && !change.keeps(line.stations().get(station)))
+                .filter(change -> IntStream.of(change.source(), change.target())
+                        .anyMatch(mode -> line.mode(mode).stations().get(station)))
                 .forEach(change -> read.or(change.guard().readStations()));
         return read;
     }
 
-    private static boolean rulesOutOn(Rung rung, ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {
+    private static boolean rulesOutOn(
+            Rung rung, ModeCluster cluster, int station, Fires suspects, Predicate<LineSwitch> followed) {
         Fires own = Boundary.partOf(suspects, cluster.line, owner -> owner == station);
         Fires others = allBut(suspects, cluster);
         Fires barred = Boundary.partOf(others, cluster.line, cluster.graph.withDriversOf(rung.stations())::get);

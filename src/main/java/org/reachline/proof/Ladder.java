@@ -1,6 +1,5 @@
 package org.reachline.proof;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
 import org.reachline.decide.Resources;
@@ -68,7 +68,8 @@ public final class Ladder implements Decider {
             if (effort == Effort.ALL && !board.isDecided() && runs.stopGuessingSizes()) {
                 Stream.concat(Stream.of(climb.get()), ungrouped.get().stream()).forEach(Climb::forgetExcesses);
             }
-            if (!board.isDecided()) { climb.get().pass(effort);
+            if (!board.isDecided()) {
+                climb.get().pass(effort);
             }
             if (!board.isDecided() && effort != Effort.SLICES) {
                 ungrouped.get().ifPresent(other -> other.pass(effort));
@@ -115,16 +116,20 @@ public final class Ladder implements Decider {
                     .values());
         }
 
-        /** The pass with lemmas has no new search of the line to wait for. */
+        /** Invariants are lemmas for the rest, so they come first. In the later passes, a hard one must not hold that up. */
         void pass(Effort effort) {
-            List<Runnable> invariants = new ArrayList<>();
-            IntStream.range(0, clusters.size()).forEach(index -> invariants.add(() -> proveLemmas(index, effort)));
-            if (effort.waitsForInvariants()) {
-                doAll(invariants);
-                safety.postUnenteredModes();
-                clusters.forEach(ModeCluster::reviewProgress);
-            }
             List<Runnable> work = new ArrayList<>();
+            assumptions.forEach(own -> work.add(() -> own.prove(effort)));
+            doAll(work);
+            clusters.forEach(cluster -> work.add(() -> {
+                safety.prove(cluster, effort);
+                time.prove(cluster);
+            }));
+            if (!effort.hasLemmas()) {
+                doAll(work);
+            }
+            safety.postUnenteredModes();
+            clusters.forEach(ModeCluster::reviewProgress);
             Supplier<ModeCluster> union = Suppliers.memoize(() -> ModeCluster.unionOf(clusters));
             for (WaitFamily family : WaitFamily.allOpen(board)) {
                 (family.isLocal() ? clusters : List.of(union.get()))
@@ -138,8 +143,7 @@ public final class Ladder implements Decider {
                         .map(cluster -> new PathProofs(cluster, goals, time, effort))
                         .toList();
                 paths.forEach(own -> work.add(own::proveTogether));
-                work.addAll(0, invariants);
-                invariants.clear();
+                // The pass with lemmas has no new search of the line to wait for.
                 if (effort != Effort.LEMMAS) {
                     doAll(work);
                 }
@@ -151,13 +155,6 @@ public final class Ladder implements Decider {
 
         void forgetExcesses() {
             clusters.forEach(ModeCluster::forgetExcesses);
-        }
-
-        private void proveLemmas(int index, Effort effort) {
-            ModeCluster cluster = clusters.get(index);
-            assumptions.get(index).prove(effort);
-            safety.prove(cluster, effort);
-            time.prove(cluster);
         }
 
         private Map<PathGoal, BitSet> winningEntries() {

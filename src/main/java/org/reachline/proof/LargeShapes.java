@@ -30,7 +30,8 @@ final class LargeShapes {
     boolean has(CoverNet net, CoverQuery<?> query, long mostWork) {
         String shape = shapeOf(net, query, mostWork);
         return known.contains(shape)
-                || (mostWork >= LEAST_STORED_WORK && store.get(shape.getBytes(UTF_8)).isPresent());
+                || (mostWork >= LEAST_STORED_WORK
+                        && store.get(shape.getBytes(UTF_8)).isPresent());
     }
 
     void add(CoverNet net, CoverQuery<?> query, long mostWork) {
@@ -48,7 +49,10 @@ final class LargeShapes {
                         query.mostZones(),
                         mostWork,
                         net.tokenLimits().stream().sorted().toList(),
-                        net.modes().stream().map(mode -> mode.transitions().size()).sorted().toList(),
+                        net.modes().stream()
+                                .map(mode -> mode.transitions().size())
+                                .sorted()
+                                .toList(),
                         net.switches().size(),
                         net.surePaths().size(),
                         first.facts().size(),

@@ -1,9 +1,7 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.LineCondition;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.atomic.AtomicReference;
-import org.reachline.proof.line.Boundaries;
+
 import com.google.common.base.Suppliers;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -13,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +22,12 @@ import org.reachline.model.StateFormula.Fires;
 import org.reachline.proof.cover.CoverQuery;
 import org.reachline.proof.cover.InterfaceQuery;
 import org.reachline.proof.cover.SafetyQuery;
+import org.reachline.proof.line.Boundaries;
 import org.reachline.proof.line.Boundary;
 import org.reachline.proof.line.Cover;
 import org.reachline.proof.line.CoverBuilder;
 import org.reachline.proof.line.Lemmas;
+import org.reachline.proof.line.LineCondition;
 import org.reachline.proof.line.LineSwitch;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationInterface;
@@ -125,7 +126,8 @@ final class ModeCluster {
 
     /** Whether a run that breaks a proof on a rung may well be a real one. */
     boolean canGuideRuns(Rung rung) {
-        return isWholeLine(rung) && StationGraph.without(graph.deep, rung.exact()).isEmpty();
+        return isWholeLine(rung)
+                && StationGraph.without(graph.deep, rung.exact()).isEmpty();
     }
 
     /** Whether a kind of query is worth trying on a rung, after what others have cost. A slice with a small budget gets hulls only if it is too large without. */
@@ -143,10 +145,18 @@ final class ModeCluster {
 
     /** Returns nothing if the search passes the rung's budget. */
     <A> Optional<A> ask(Cover cover, CoverQuery<A> query, Rung rung) {
-        Optional<A> answer = runs.solve(cover.net(), query, rung.mostWork()).map(CoverRuns.Solved::answer);
+        return ask(cover, rung, List.of(query));
+    }
+
+    /** Does the same with the first of some queries of one kind that fits. */
+    <A> Optional<A> ask(Cover cover, Rung rung, List<? extends CoverQuery<A>> queries) {
+        Optional<A> answer = queries.stream()
+                .flatMap(query -> runs.solve(cover.net(), query, rung.mostWork()).stream())
+                .map(CoverRuns.Solved::answer)
+                .findFirst();
         LOG.debug("modes {}, {}: {}", modes, rung, answer);
         if (answer.isEmpty()) {
-            excesses.add(new Excess(query.getClass(), rung));
+            excesses.add(new Excess(queries.getFirst().getClass(), rung));
         }
         return answer;
     }
@@ -231,7 +241,8 @@ final class ModeCluster {
         Map<Integer, StationInterface> faces = new HashMap<>();
         rung.stations().stream()
                 .filter(station -> !rung.exact().get(station))
-                .forEach(station -> interfaceOf(boundariesOn(rung, reads).get(station).showing(reads, line), granted)
+                .forEach(station -> interfaceOf(
+                                boundariesOn(rung, reads).get(station).showing(reads, line), granted)
                         .ifPresent(face -> faces.put(station, face)));
         faces.keySet().forEach(exact::clear);
         if (faces.values().stream().anyMatch(StationInterface::relaysEvents)
@@ -275,7 +286,10 @@ final class ModeCluster {
         CoverBuilder builder = new CoverBuilder(line, boundaries, modes, alone, Map.of(), source.lemmas);
         builder.watch(source.boundary);
         Cover cover = builder.build();
-        return runs.solve(cover.net(), new InterfaceQuery(MOST_PHASES, source.boundary.eventSignals(), source.boundary.quietInputs()), INTERFACE_WORK)
+        return runs.solve(
+                        cover.net(),
+                        new InterfaceQuery(MOST_PHASES, source.boundary.eventSignals(), source.boundary.quietInputs()),
+                        INTERFACE_WORK)
                 .map(solved -> {
                     LOG.debug("modes {}, {}: {}", modes, source.boundary.station(), solved);
                     modes.stream()

@@ -47,8 +47,7 @@ final class PathProofs {
 
     /** One search of the line answers all goals. */
     void proveTogether() {
-        cluster.rungs.commonLines(effort)
-                .forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
+        cluster.rungs.commonLines(effort).forEach(line -> attempt(line, List.copyOf(goals.keySet()), Reads.NOTHING));
     }
 
     /** Returns pieces of work that can be done at once, for the goals that are still wanted. */

@@ -86,9 +86,13 @@ final class ProgressProofs {
         if (cluster.isTooLarge(RegionQuery.class, rung)) {
             return Optional.empty();
         }
-        Reads reads = new Reads(List.of(attempt.goal().state()), List.of(attempt.goal().steps()));
-        CoverBuilder builder = paths == null ? cluster.newGame(rung, reads, time) : cluster.newCover(rung, FairLines.addTo(reads, paths.fairness));
-List<LineCondition> observables = observablesOf(attempt).stream().filter(builder::knows).toList();
+        Reads reads = new Reads(
+                List.of(attempt.goal().state()), List.of(attempt.goal().steps()));
+        CoverBuilder builder = paths == null
+                ? cluster.newGame(rung, reads, time)
+                : cluster.newCover(rung, FairLines.addTo(reads, paths.fairness));
+        List<LineCondition> observables =
+                observablesOf(attempt).stream().filter(builder::knows).toList();
         observables.forEach(observable -> builder.fact(_ -> observable, false));
         int goal = builder.signal(attempt.goal().steps()).orElseThrow();
         int state = builder.fact(_ -> attempt.goal().state(), false);
@@ -153,9 +157,11 @@ List<LineCondition> observables = observablesOf(attempt).stream().filter(builder
     private static List<ProgressLemma> addSurePaths(CoverBuilder builder, List<ProgressLemma> given) {
         List<ProgressLemma> added = new ArrayList<>();
         for (ProgressLemma lemma : given) {
-            builder.signal(lemma.operators()).ifPresent(operators -> inCover(lemma, builder).ifPresent(own -> {
-                builder.add(new SurePath(own.region(), own.signal(), own.state(), NONE, operators));
-                added.add(lemma); }));
+            builder.signal(lemma.operators())
+                    .ifPresent(operators -> inCover(lemma, builder).ifPresent(own -> {
+                        builder.add(new SurePath(own.region(), own.signal(), own.state(), NONE, operators));
+                        added.add(lemma);
+                    }));
         }
         return added;
     }
@@ -169,12 +175,19 @@ List<LineCondition> observables = observablesOf(attempt).stream().filter(builder
         return new FairSignals(
                 lines.fair(),
                 lines.rare(),
-                given.stream().flatMap(lemma -> inCover(lemma, builder).stream()).toList());
+                given.stream()
+                        .flatMap(lemma -> inCover(lemma, builder).stream())
+                        .toList());
     }
 
     /** Returns nothing if an interface hides the goal. */
-    private static Optional<Inevitable> inCover(ProgressLemma lemma, CoverBuilder builder) { return builder.signal(lemma.goal().steps()).stream().boxed().findAny().map(goal -> new Inevitable(
-                builder.fact(mode -> lemma.region().getOrDefault(mode, LineCondition.constant(false)), false),
-                goal, builder.fact(_ -> lemma.goal().state(), true)));
+    private static Optional<Inevitable> inCover(ProgressLemma lemma, CoverBuilder builder) {
+        return builder.signal(lemma.goal().steps()).stream()
+                .boxed()
+                .findAny()
+                .map(goal -> new Inevitable(
+                        builder.fact(mode -> lemma.region().getOrDefault(mode, LineCondition.constant(false)), false),
+                        goal,
+                        builder.fact(_ -> lemma.goal().state(), true)));
     }
 }

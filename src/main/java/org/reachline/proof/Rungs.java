@@ -97,8 +97,9 @@ final class Rungs {
         int count = graph.stations.cardinality();
         int most = effort == Effort.ALL ? count - 1 : (count + 1) / 2;
         Stream<BitSet> small = slices.stream()
-                .filter(slice ->
-                        slice.equals(own) ? graph.timed || own.cardinality() < count : slice.cardinality() <= most || close.contains(slice));
+                .filter(slice -> slice.equals(own)
+                        ? graph.timed || own.cardinality() < count
+                        : slice.cardinality() <= most || close.contains(slice));
         return (effort.hasLemmas() ? small.sorted(Comparator.comparingInt(BitSet::cardinality)) : small).toList();
     }
 

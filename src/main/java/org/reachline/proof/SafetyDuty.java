@@ -1,14 +1,14 @@
 package org.reachline.proof;
 
-import org.reachline.proof.line.ModeOfLine;
-import org.reachline.model.Transition;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Transition;
 import org.reachline.proof.line.LineCondition;
+import org.reachline.proof.line.ModeOfLine;
 import org.reachline.proof.line.Reads;
 import org.reachline.proof.line.StationLine;
 
@@ -64,9 +64,10 @@ record SafetyDuty(int mode, Subject subject) {
         @Override
         public BitSet home(StationLine line, List<Integer> modes) {
             BitSet receivers = new Reads(List.of(), List.of(taking)).stations(line, modes);
-            return receivers.isEmpty() ? reads().stations(line, modes) : receivers; }
+            return receivers.isEmpty() ? reads().stations(line, modes) : receivers;
+        }
 
-        /** Senders stop at a mark, and the room below it must hold what is then on its way. So each level up to the mark counts. */
+        /** What a buffer has left must last for all that is on its way. Senders may stop at a mark, or else each station may hold a part. */
         @Override
         public Reads levels(ModeCluster cluster) {
             Set<LineCondition> levels = new LinkedHashSet<>();
@@ -75,21 +76,20 @@ record SafetyDuty(int mode, Subject subject) {
                 taking.transitions().get(mode).stream()
                         .filter(index -> cluster.graph.counting.get(own.stationOf()[index]))
                         .flatMap(index -> own.net().transitions().get(index).takes().stream())
-                        .forEach(take -> IntStream.range(take.weight() + 1, markOf(take, own))
+                        .forEach(take -> IntStream.range(take.weight() + 1, markOf(take, own, cluster))
                                 .mapToObj(level -> new Transition.Test(take.place(), level, true).formula())
                                 .forEach(level -> levels.add(cluster.line.condition(mode, level))));
             }
             return new Reads(List.copyOf(levels), List.of());
         }
 
-        /** Returns the highest level of a place that a guard tests, among those near enough to what is taken. */
-        private static int markOf(Transition.Take take, ModeOfLine mode) {
+        private static int markOf(Transition.Take take, ModeOfLine mode, ModeCluster cluster) {
             return mode.net().transitions().stream()
                     .flatMap(Transition::tests)
                     .filter(test -> test.place() == take.place() && test.threshold() <= take.weight() + MOST_LEVELS)
                     .mapToInt(Transition.Test::threshold)
                     .max()
-                    .orElse(0);
+                    .orElse(take.weight() + Math.min(MOST_LEVELS, cluster.graph.stations.cardinality()));
         }
     }
 }

@@ -107,10 +107,7 @@ final class SafetyProofs {
                         .forEach((named, duties) -> climb(cluster, cluster.rungs.slices(named, effort), duties));
             }
             if (cluster.lemmas.equals(before)) {
-                climb(
-                        cluster,
-                        cluster.rungs.commonLines(effort),
-                        wanted);
+                climb(cluster, cluster.rungs.commonLines(effort), wanted);
             }
             if (cluster.lemmas.equals(before)) {
                 byHome.forEach((home, duties) -> climb(cluster, cluster.rungs.lines(home, effort), duties));
@@ -149,7 +146,9 @@ final class SafetyProofs {
                 duties.stream().map(SafetyDuty::subject).distinct().toList();
         CoverBuilder builder = cluster.newCover(
                 rung,
-                Reads.allOf(subjects.stream().flatMap(subject -> Stream.of(subject.reads(), subject.levels(cluster))).toList()));
+                Reads.allOf(subjects.stream()
+                        .flatMap(subject -> Stream.of(subject.reads(), subject.levels(cluster)))
+                        .toList()));
         Map<SafetyDuty.Subject, SafetyQuery.Check> patterns = new HashMap<>();
         subjects.forEach(subject -> patterns.put(subject, checkOf(subject, builder)));
         Cover cover = builder.build();

@@ -1,10 +1,10 @@
 package org.reachline.proof;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.Transition;
 import org.reachline.proof.line.ModeOfLine;
@@ -43,7 +43,8 @@ final class StationGraph {
                 .forEach(change -> freezing.or(change.guard().readStations()));
         stations.stream().mapToObj(line.stations()::get).forEach(station -> {
             composite.set(station.index(), station.composite());
-            counting.set(station.index(), line.isCounting(station)); });
+            counting.set(station.index(), line.isCounting(station));
+        });
         deep.and(counting);
         timed = modes.stream()
                 .flatMapToLong(mode -> Arrays.stream(line.mode(mode).net().clockStops()))
@@ -55,7 +56,11 @@ final class StationGraph {
         for (int index = 0; index < mode.stationOf().length; index++) {
             int station = mode.stationOf()[index];
             Transition transition = mode.net().transitions().get(index);
-            if (transition.takes().stream().anyMatch(take -> Math.max(take.weight(), mode.net().places().get(take.place()).tokens()) >= DEEP_TOKENS)) {
+            if (transition.takes().stream()
+                    .anyMatch(take -> Math.max(
+                                    take.weight(),
+                                    mode.net().places().get(take.place()).tokens())
+                            >= DEEP_TOKENS)) {
                 deep.set(station);
             }
             mode.guards().get(index).forEachPart(part -> reads.get(station).or(part.stations()));
@@ -86,12 +91,16 @@ final class StationGraph {
                 .boxed()
                 .collect(Collectors.groupingBy(station -> linksOf(station, some)));
         BitSet more = (BitSet) some.clone();
-        byLinks.entrySet().stream().max(Map.Entry.comparingByKey()).ifPresent(closest -> closest.getValue().forEach(more::set));
+        byLinks.entrySet().stream()
+                .max(Map.Entry.comparingByKey())
+                .ifPresent(closest -> closest.getValue().forEach(more::set));
         return more;
     }
 
     private int linksOf(int station, BitSet others) {
-        long needing = others.stream().filter(other -> withNeighboursOf(only(other)).get(station)).count();
+        long needing = others.stream()
+                .filter(other -> withNeighboursOf(only(other)).get(station))
+                .count();
         return (int) needing + both(withNeighboursOf(only(station)), others).cardinality();
     }
 

@@ -119,14 +119,23 @@ final class WaitProof {
                     sidesIn(builder, judged), lower, loosestLimit(judged, lower), rung.mostZones(), zonesInside);
             CoverBuilder builder = cluster.newCover(rung, reads);
             WaitQuery posed = query.apply(builder);
-            cluster.ask(builder.build(), posed, rung).ifPresent(bound -> {
-                if (bound.proved()) {
-                    judged.forEach(index -> note(index, bound.time(), lower, rung));
-                    post();
-                } else if (cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
-                    cluster.refuter.seek(cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
-                }
-            });
+            Cover cover = builder.build();
+            // One hull within the wait gives a looser bound, for much less.
+            cluster.ask(
+                            cover,
+                            rung,
+                            rung.mostZones() == 1 && rung.mostWork() > Effort.LINE.lineWork
+                                    ? List.of(posed, posed.withHullsInside())
+                                    : List.of(posed))
+                    .ifPresent(bound -> {
+                        if (bound.proved()) {
+                            judged.forEach(index -> note(index, bound.time(), lower, rung));
+                            post();
+                        } else if (cluster.canGuideRuns(rung) && sought.add(List.of(judged, lower))) {
+                            cluster.refuter.seek(
+                                    cluster, rung, reads, other -> Functions.constant(query.apply(other))::apply);
+                        }
+                    });
             left = open(lacks);
         }
     }

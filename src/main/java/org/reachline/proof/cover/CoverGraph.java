@@ -80,7 +80,7 @@ final class CoverGraph {
         return size;
     }
 
-    /** Returns the declared marking of a mode. No swap moves that of an entry. */
+    /** Returns the declared marking of a mode, which is not sorted. */
     int declared(int mode) {
         return intern(fields.pack(mode, net.modes().get(mode).tokens(), new BitSet()));
     }

@@ -15,7 +15,7 @@ public sealed interface CoverQuery<A> permits SafetyQuery, WaitQuery, InterfaceQ
 
     Class<A> answerType();
 
-    /** Returns how many zones most markings may have before they become a hull. */
+    /** Returns a measure of how many zones a marking may have before they become a hull. */
     default int mostZones() {
         return 1;
     }

@@ -28,7 +28,7 @@ final class CoverStructure {
     private final int[] signals;
     private final int[] ports;
 
-    /** What no swap may move, beside the entries. */
+    /** What no swap may move. */
     record Fixed(List<Integer> facts, List<Integer> signals, List<Integer> ports) {
         static final Fixed NOTHING = new Fixed(List.of(), List.of(), List.of());
     }
@@ -38,8 +38,9 @@ final class CoverStructure {
         places = net.tokenLimits().stream()
                 .mapToInt(limit -> vertex("place", limit))
                 .toArray();
-        modes = vertices(
-                "mode", net.modes().size(), net.entries().stream().boxed().toList());
+        modes = IntStream.range(0, net.modes().size())
+                .map(mode -> vertex("mode", net.entries().get(mode)))
+                .toArray();
         facts = vertices("fact", first.facts().size(), fixed.facts);
         signals = vertices("signal", first.signals().size(), fixed.signals);
         ports = vertices("port", first.ports().size(), fixed.ports);

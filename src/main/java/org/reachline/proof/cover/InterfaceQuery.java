@@ -47,7 +47,12 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
     }
 
     private static void record(CoverSearch search, CoverGraph graph, Recorder recorder) {
-        for (int before = -1; before != recorder.restarting.size(); ) { before = recorder.restarting.size(); recorder.forgetTimes(); search.forgetZones(); search.run(graph, recorder); }
+        for (int before = -1; before != recorder.restarting.size(); ) {
+            before = recorder.restarting.size();
+            recorder.forgetTimes();
+            search.forgetZones();
+            search.run(graph, recorder);
+        }
     }
 
     /** The tag is the number of a {@link History}. */
@@ -56,13 +61,16 @@ public record InterfaceQuery(int mostPhases, BitSet events, BitSet quietInputs) 
         private static final Comparator<BitSet> BITS = Comparator.comparing(BitSet::toString);
         private static final Comparator<Label> LABELS =
                 Comparator.comparing(Label::start).thenComparing(Label::signals, BITS);
-        private static final Comparator<Phase> PHASES =
-                Comparator.comparing(Phase::facts, BITS).thenComparing(Phase::last, LABELS).thenComparing(phase -> phase.history.events, BITS);
+        private static final Comparator<Phase> PHASES = Comparator.comparing(Phase::facts, BITS)
+                .thenComparing(Phase::last, LABELS)
+                .thenComparing(phase -> phase.history.events, BITS);
 
         private final CoverGraph graph;
         private final InterfaceQuery query;
-        private final List<History> histories = new ArrayList<>(List.of(new History(new Label(Start.SEVERAL, new BitSet()), new BitSet())));
-private final Map<History, Integer> tags = new HashMap<>(); private final Long2IntMap tagsAfterMoves = new Long2IntOpenHashMap();
+        private final List<History> histories =
+                new ArrayList<>(List.of(new History(new Label(Start.SEVERAL, new BitSet()), new BitSet())));
+        private final Map<History, Integer> tags = new HashMap<>();
+        private final Long2IntMap tagsAfterMoves = new Long2IntOpenHashMap();
         private final List<BitSet> factsByMarking = new ArrayList<>();
 
         /** By mode, the greatest time in each phase, and the least and greatest of each kind of step. */
@@ -141,13 +149,18 @@ private final Map<History, Integer> tags = new HashMap<>(); private final Long2I
                 if (change.kept().equals(change.keptClocks())) {
                     return tag;
                 }
-                Arrays.stream(graph.deadlines(source).places).filter(move.restarts()::get).forEach(place -> noteRestart(place, source, phaseOf(source, tag)));
+                Arrays.stream(graph.deadlines(source).places)
+                        .filter(move.restarts()::get)
+                        .forEach(place -> noteRestart(place, source, phaseOf(source, tag)));
                 return restarting.contains(phaseOf(source, tag)) ? tag | RESTART : tag;
             }
-            if (isIdle(source, move, target) || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
+            if (isIdle(source, move, target)
+                    || (move.signals().isEmpty() && factsOf(source).equals(factsOf(target)))) {
                 return tag;
             }
-            return RESTART | tagsAfterMoves.computeIfAbsent((long) tag << Integer.SIZE | move.id(), _ -> tagAfter(histories.get(tag), move));
+            return RESTART
+                    | tagsAfterMoves.computeIfAbsent(
+                            (long) tag << Integer.SIZE | move.id(), _ -> tagAfter(histories.get(tag), move));
         }
 
         private void noteRestart(int place, int marking, Phase phase) {
@@ -162,7 +175,8 @@ private final Map<History, Integer> tags = new HashMap<>(); private final Long2I
         /** A restart would only hide how long such a phase lasts at least. Returns whether there is any. */
         boolean letUnboundedPhasesRunOn() {
             Sets.difference(restarting, showingTimers).stream()
-                    .filter(phase -> stays.stream().allMatch(own -> own.getOrDefault(phase, Automaton.UNBOUNDED) == Automaton.UNBOUNDED))
+                    .filter(phase -> stays.stream()
+                            .allMatch(own -> own.getOrDefault(phase, Automaton.UNBOUNDED) == Automaton.UNBOUNDED))
                     .forEach(runningOn::add);
             return restarting.removeAll(runningOn);
         }
@@ -170,20 +184,25 @@ private final Map<History, Integer> tags = new HashMap<>(); private final Long2I
         private boolean isIdle(int source, CoverMove step, int target) {
             return step.ownStart() == Start.FORCED
                     && (step.restarts().previousSetBit(graph.net.placeCount() - 1) < 0
-                            || (step.signals().stream().allMatch(query.quietInputs::get) && factsOf(source).equals(factsOf(target))));
+                            || (step.signals().stream().allMatch(query.quietInputs::get)
+                                    && factsOf(source).equals(factsOf(target))));
         }
 
         private int tagAfter(History before, CoverMove step) {
             BitSet events = (BitSet) step.signals().clone();
             events.and(query.events);
             Label label = new Label(step.ownStart(), step.signals());
-            return tags.computeIfAbsent(new History(label, events.isEmpty() ? before.events : events), history -> { histories.add(history); return histories.size() - 1;
+            return tags.computeIfAbsent(new History(label, events.isEmpty() ? before.events : events), history -> {
+                histories.add(history);
+                return histories.size() - 1;
             });
         }
 
         @Override
         public void moved(int tag, int source, CoverMove move, int target, int after, int[] moments, int rows) {
-            if (move.change() == null && isIdle(source, move, target) && !move.signals().isEmpty()) {
+            if (move.change() == null
+                    && isIdle(source, move, target)
+                    && !move.signals().isEmpty()) {
                 idling.get(graph.mode(source))
                         .add(new Idling(phaseOf(source, tag), new Label(Start.FORCED, move.signals())));
             } else if (move.change() == null && (after & RESTART) != 0) {

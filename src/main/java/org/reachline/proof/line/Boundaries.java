@@ -1,9 +1,9 @@
 package org.reachline.proof.line;
 
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,7 +63,8 @@ public final class Boundaries {
             for (Transition transition : line.mode(mode).net().transitions()) {
                 transition.triggers().forEach(drivers -> drivers.forEach(driving::set));
             }
-            for (Station station : line.stations()) { finder.scan(mode, station.index(), driving);
+            for (Station station : line.stations()) {
+                finder.scan(mode, station.index(), driving);
             }
         }
         line.switches().forEach(change -> finder.observe(change.guard()));
@@ -84,11 +85,13 @@ public final class Boundaries {
                 sent.add(input);
             }
         }));
-        
+
         return line.stations().stream()
                 .map(station -> boundaryOf(
                         station,
-                        List.copyOf(ports.getOrDefault(station.index(), Map.of()).keySet()), sent))
+                        List.copyOf(
+                                ports.getOrDefault(station.index(), Map.of()).keySet()),
+                        sent))
                 .toList();
     }
 
@@ -103,10 +106,14 @@ public final class Boundaries {
                 .filter(own -> !own.isEmpty())
                 .distinct()
                 .toList();
-        return new Boundary( station, List.copyOf(observables.get(station.index())),
+        return new Boundary(
+                station,
+                List.copyOf(observables.get(station.index())),
                 inputs,
                 List.copyOf(tracked.get(station.index())),
-                outputs, outputs.size(), quiet);
+                outputs,
+                outputs.size(),
+                quiet);
     }
 
     private boolean isQuiet(Fires input) {
@@ -148,8 +155,11 @@ public final class Boundaries {
                         .toList();
                 if (!outer.isEmpty()) {
                     Trigger trigger = new Trigger(station, position, name);
-                    if (driving.get(index)) { passedOn.add(trigger); }
-                    senders.computeIfAbsent(trigger,
+                    if (driving.get(index)) {
+                        passedOn.add(trigger);
+                    }
+                    senders.computeIfAbsent(
+                                    trigger,
                                     _ -> new ArrayList<>(
                                             Collections.nCopies(line.modes().size(), List.of())))
                             .set(mode, outer);

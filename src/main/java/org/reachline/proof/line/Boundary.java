@@ -23,7 +23,13 @@ import org.reachline.proof.cover.Logic;
  * @param quietInputs those that only stations outside the cover send. One that changes no observable leaves the interface in its phase.
  */
 public record Boundary(
-        Station station, List<Formula> observables, List<Fires> inputs, List<Integer> tracked, List<Fires> outputs, int sentEvents, BitSet quietInputs) {
+        Station station,
+        List<Formula> observables,
+        List<Fires> inputs,
+        List<Integer> tracked,
+        List<Fires> outputs,
+        int sentEvents,
+        BitSet quietInputs) {
     /** Returns the boundary that also shows what a question reads of the station. */
     public Boundary showing(Reads reads, StationLine line) {
         Set<Formula> more = new LinkedHashSet<>(observables);

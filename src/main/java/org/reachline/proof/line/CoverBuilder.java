@@ -283,7 +283,9 @@ public final class CoverBuilder {
                 transitions.standingFor(
                         boundary.inputs().get(port.input()).transitions().get(mode)),
                 !isExact(port.station()),
-                allowed == null || !boundary.observedConditions().stream().allMatch(this::knows) ? null : new CoverMode.Arrivals(places.bounds(port.station(), boundary.observables(), true), allowed));
+                allowed == null || !boundary.observedConditions().stream().allMatch(this::knows)
+                        ? null
+                        : new CoverMode.Arrivals(places.bounds(port.station(), boundary.observables(), true), allowed));
     }
 
     private List<CoverSwitch> switchesOf(Map<Integer, Integer> modeOf) {

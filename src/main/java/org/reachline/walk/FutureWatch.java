@@ -37,10 +37,11 @@ final class FutureWatch implements WalkListener {
     private final WalkTargets targets;
     private final WalkFindings findings;
     private final Interpreter interpreter;
+    private final WalkAim aim;
     private final Reach wholeGraph;
     private final Reach stepsAlone;
-    private final ProbeCredit standstills = new ProbeCredit(SMALL_SEARCH);
-    private final ProbeCredit timeLocks = new ProbeCredit(LARGE_SEARCH);
+    private final ProbeCredit standstills;
+    private final ProbeCredit timeLocks;
     private final boolean hasPlannedEnds;
     private long moves;
 
@@ -56,12 +57,14 @@ final class FutureWatch implements WalkListener {
     private static final class Reach {
         final Model bounded;
         final Interpreter listing;
-        final ProbeCredit boundCredit = new ProbeCredit(LARGE_SEARCH);
-        final ProbeCredit listCredit = new ProbeCredit(SMALL_SEARCH);
+        final ProbeCredit boundCredit;
+        final ProbeCredit listCredit;
         final Map<State, Optional<FutureBound>> bounds = new HashMap<>();
         final Map<State, Optional<ListedFuture>> lists = new HashMap<>();
 
-        Reach(Model bounded, Interpreter listing) {
+        Reach(Model bounded, Interpreter listing, WalkAim aim) {
+            boundCredit = new ProbeCredit(LARGE_SEARCH, aim);
+            listCredit = new ProbeCredit(SMALL_SEARCH, aim);
             this.bounded = bounded;
             this.listing = listing;
         }
@@ -81,12 +84,15 @@ final class FutureWatch implements WalkListener {
         }
     }
 
-    FutureWatch(WalkTargets targets, WalkFindings findings, Interpreter interpreter) {
+    FutureWatch(WalkTargets targets, WalkFindings findings, Interpreter interpreter, WalkAim aim) {
+        this.aim = aim;
+        standstills = new ProbeCredit(SMALL_SEARCH, aim);
+        timeLocks = new ProbeCredit(LARGE_SEARCH, aim);
         this.targets = targets;
         this.findings = findings;
         this.interpreter = interpreter;
         Model model = targets.model;
-        wholeGraph = new Reach(model, interpreter);
+        wholeGraph = new Reach(model, interpreter, aim);
         stepsAlone = new Reach(
                 new Model(model.configurations(), List.of(), model.rules(), model.initial()),
                 new Interpreter(new Model(
@@ -96,7 +102,7 @@ final class FutureWatch implements WalkListener {
                                 .map(FutureWatch::leadingNowhere)
                                 .toList(),
                         model.rules(),
-                        model.initial())));
+                        model.initial())), aim);
         hasPlannedEnds = IntStream.range(0, model.configurations().size()).anyMatch(targets.questions::isPlannedEnd);
     }
 
@@ -116,8 +122,8 @@ final class FutureWatch implements WalkListener {
 
     @Override
     public void began(WalkState initial) {
-        entryDepth = 0;
-        waitDepth = 0;
+        entryDepth = initial.depth();
+        waitDepth = initial.depth();
     }
 
     @Override
@@ -179,7 +185,7 @@ final class FutureWatch implements WalkListener {
 
     /** If the last state shows a failure, bisects for the first that does since the configuration was entered. */
     private void probe(int question, WalkState last, IntPredicate showsAt) {
-        if (!findings.wants(question, last.depth()) || !showsAt.test(last.depth())) {
+        if (!aim.isWorthASearch(question, last.depth()) || !showsAt.test(last.depth())) {
             return;
         }
         int shown = last.depth();

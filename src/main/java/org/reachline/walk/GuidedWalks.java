@@ -1,5 +1,9 @@
 package org.reachline.walk;
 
+import org.reachline.walk.WalkTargets.Subject;
+import java.util.stream.IntStream;
+import java.util.Optional;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -9,7 +13,7 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * One series of walks in search of failures. It divides its work between new walks, variations of those with the longest and
- * shortest waits, and tries to reach a known failure in fewer moves. One thread uses it at a time.
+ * shortest waits, tries to reach a known failure in fewer moves, and tries to repeat it elsewhere. One thread uses it at a time.
  */
 final class GuidedWalks {
     /** New walks get so many times the work of those that shorten a failure, and as much as those that vary a record. */
@@ -21,11 +25,18 @@ final class GuidedWalks {
     /** While a requirement is open, new walks get so many times the work of those with {@link SteadyHabits}. */
     private static final int EXPLORING_PER_STEADY = 2;
 
+    /** Walks that repeat a failure elsewhere get up to so many times the work of new ones, besides that of their successes. */
+    private static final int SPREADING_PER_EXPLORING = 2;
+
     /** A path that has grown to so many moves costs too much to go on from. */
     private static final int LONGEST_START = 20_000;
 
     private final WalkTargets targets;
-    private final int habitCount;
+    private final WalkNets nets;
+
+    /** The configurations in which its walks start, and whose records and failures it works on. */
+    private final BitSet share;
+
     private final SplittableRandom random;
     private final WalkFindings findings;
     private final WalkSignals signals;
@@ -34,6 +45,8 @@ final class GuidedWalks {
     private final PathWatch paths;
     private final FutureWatch futures;
     private final WalkTour tour;
+    private final WalkAim aim;
+    private final FailureSpread spread;
     private final SteadyHabits steadyHabits;
 
     /** The records that are still worth beating. */
@@ -46,20 +59,34 @@ final class GuidedWalks {
     private long climbingCost;
     private long shorteningCost;
     private long steadyCost;
+    private long spreadingCost;
     private boolean onlyBoundsAreLeft;
 
-    GuidedWalks(WalkNets nets, WalkTargets targets, Interpreter interpreter, SplittableRandom random) {
+    GuidedWalks(WalkNets nets, WalkTargets targets, Interpreter interpreter, BitSet share, SplittableRandom random) {
+        this.nets = nets;
+        this.share = share;
         this.targets = targets;
         this.random = random;
-        habitCount = nets.habitCount();
-        findings = new WalkFindings(targets, WalkHabits.draw(habitCount, random));
+        findings = new WalkFindings(targets, WalkHabits.draw(nets.habitCount(), random));
+        aim = new WalkAim(targets, findings);
         signals = new WalkSignals(targets.model);
         safety = new SafetyWatch(targets, signals, findings);
         waits = new WaitWatch(targets, signals, findings);
-        paths = new PathWatch(targets, waits, findings, interpreter);
-        futures = new FutureWatch(targets, findings, interpreter);
+        paths = new PathWatch(targets, waits, findings, interpreter, aim);
+        futures = new FutureWatch(targets, findings, interpreter, aim);
         steadyHabits = new SteadyHabits(nets, targets.questions.properties());
         tour = new WalkTour(nets, random.nextLong(), new AllWatches());
+        tour.focusOn(share);
+        List<Integer> own = IntStream.range(0, targets.size())
+                .filter(question -> targets.wasOpen(question) && isInShare(question))
+                .boxed()
+                .toList();
+        spread = new FailureSpread(nets, targets, findings, tour, own, random);
+    }
+
+    private boolean isInShare(int question) {
+        int configuration = targets.subject(question).configuration();
+        return configuration != Subject.EVERYWHERE && share.get(configuration);
     }
 
     /** Makes walks until they have cost about so many moves. */
@@ -67,8 +94,12 @@ final class GuidedWalks {
         for (long left = moves; left > 0; ) {
             long cost;
             int exploringPerClimbing = recordHabits.isEmpty() ? 1 : EXPLORING_PER_CLIMBING_FOR_BOUNDS;
-            if (findings.failureCount() > 0 && shorteningCost * EXPLORING_PER_SHORTENING < exploringCost) {
-                cost = shorten(findings.failure(random.nextInt(findings.failureCount())));
+            Optional<FailureSpread.Plan> plan =
+                    spreadingCost < SPREADING_PER_EXPLORING * exploringCost ? spread.next() : Optional.empty();
+            if (plan.isPresent()) {
+                cost = repeatFailure(plan.get());
+            } else if (findings.failureCount() > 0 && shorteningCost * EXPLORING_PER_SHORTENING < exploringCost) {
+                cost = shorten(findings.drawFailure(random));
                 shorteningCost += cost;
             } else if (!records.isEmpty() && climbingCost * exploringPerClimbing < exploringCost) {
                 cost = climb(records.get(random.nextInt(records.size())));
@@ -84,6 +115,14 @@ final class GuidedWalks {
         }
     }
 
+    private long repeatFailure(FailureSpread.Plan plan) {
+        findings.beginWalk(plan.habits());
+        aim.set(plan.question());
+        long cost = tour.walkOn(plan.start(), plan.moves(), plan.habits()) + aim.clear();
+        spreadingCost += findings.hasFailed(plan.question()) ? 0 : cost;
+        return cost;
+    }
+
     private long explore(WalkHabits habits) {
         findings.beginWalk(habits);
         return tour.walkOnce(habits);
@@ -91,8 +130,7 @@ final class GuidedWalks {
 
     private WalkHabits steadyHabitsToExplore() {
         if (findings.failureCount() > 0 && random.nextBoolean()) {
-            WalkHabits proven =
-                    findings.failure(random.nextInt(findings.failureCount())).habits();
+            WalkHabits proven = requireNonNull(findings.drawFailure(random).habits());
             if (proven.steady()) {
                 return proven;
             }
@@ -106,17 +144,15 @@ final class GuidedWalks {
             return recordHabits.get(random.nextInt(recordHabits.size())).varied(random);
         }
         return findings.failureCount() > 0 && random.nextBoolean()
-                ? findings.failure(random.nextInt(findings.failureCount()))
-                        .habits()
-                        .varied(random)
-                : WalkHabits.draw(habitCount, random);
+                ? requireNonNull(findings.drawFailure(random).habits()).varied(random)
+                : WalkHabits.draw(nets.habitCount(), random);
     }
 
     /** Goes on from a state on the way to a failure, but not as far as that was. */
     private long shorten(WalkFindings.Failure failure) {
         int length = failure.path().size();
         int kept = random.nextInt(1 + (length >> random.nextInt(8)));
-        return walkOn(failure.path().first(kept), length - kept - 1, failure.habits());
+        return walkOn(WalkStart.after(failure.path().first(kept)), length - kept - 1, requireNonNull(failure.habits()));
     }
 
     /**
@@ -132,27 +168,42 @@ final class GuidedWalks {
         int span = length - run.from() + 8;
         if (run.from() > 2 * span && random.nextBoolean()) {
             int kept = random.nextInt(1 + (run.from() >> random.nextInt(8)));
-            return walkOn(run.path().first(kept), 3 * span, run.settled());
+            return walkOn(startOn(run, kept), 3 * span, run.settled(nets));
         }
         int back = Math.min(length, random.nextInt(1 + (span << 2 >> random.nextInt(5))));
         return walkOn(
-                run.path().first(length - back), back + span, random.nextBoolean() ? run.settled() : run.habits());
+                startOn(run, length - back), back + span, random.nextBoolean() ? run.settled(nets) : run.habits());
+    }
+
+    /** The moves before the one that begins the record's wait have been watched before. */
+    private static WalkStart startOn(WaitRecord.Run run, int kept) {
+        return new WalkStart(run.path().first(kept), Math.clamp(run.from() - 1, 0, kept), WalkPath.NO_SWITCH);
     }
 
     /** Makes one walk from the end of a path, with new habits. */
     void goOnFrom(WalkPath start, int moves) {
-        walkOn(start, moves, WalkHabits.draw(habitCount, random));
+        walkOn(WalkStart.after(start), moves, WalkHabits.draw(nets.habitCount(), random));
     }
 
-    private long walkOn(WalkPath start, int moves, WalkHabits model) {
+    private long walkOn(WalkStart start, int moves, WalkHabits model) {
         WalkHabits habits = model.steady() && random.nextBoolean() ? model : model.varied(random);
         findings.beginWalk(habits);
         return tour.walkOn(start, moves, habits);
     }
 
-    /** Posts all that the walks have shown, but see {@link WalkFindings#post}. */
-    void post(Board board, double leastGain) {
-        findings.post(board, leastGain);
+    WalkFindings findings() {
+        return findings;
+    }
+
+    /** Takes over the failures of another series, and its paths into configurations. */
+    void learnFrom(GuidedWalks other) {
+        findings.learnFrom(other.findings);
+        tour.learnFrom(other.tour);
+    }
+
+    /** Posts all that the walks have shown, but for the failures. */
+    void postSightings(Board board) {
+        findings.postSightings(board);
         for (int configuration = 0;
                 configuration < targets.model.configurations().size();
                 configuration++) {
@@ -170,7 +221,11 @@ final class GuidedWalks {
         records.clear();
         recordHabits.clear();
         onlyBoundsAreLeft = board.isDecided();
-        tour.focusOn(onlyBoundsAreLeft ? targets.whereWanted(board) : new BitSet());
+        BitSet wanted = onlyBoundsAreLeft ? targets.whereWanted(board) : share;
+        boolean helpsOthers = !wanted.intersects(share);
+        BitSet focus = (BitSet) wanted.clone();
+        focus.and(helpsOthers ? wanted : share);
+        tour.focusOn(focus);
         for (WaitTimer timer : waits.timers()) {
             WaitRecord.Run longest = timer.longest.run();
             if (onlyBoundsAreLeft && longest != null) {
@@ -178,7 +233,8 @@ final class GuidedWalks {
             }
             // A steady walk's wait is mostly a stall of thousands of moves, which costs much to vary and cannot grow.
             boolean stalled = longest != null && longest.habits().steady() && !onlyBoundsAreLeft && !timer.hasLimit();
-            if (timer.longest.exists() && !stalled && WalkTargets.isWanted(board, targets.property(timer.question))) {
+            boolean isOwn = focus.stream().anyMatch(timer::isJudgedIn);
+            if (timer.longest.exists() && isOwn && !stalled && WalkTargets.isWanted(board, targets.property(timer.question))) {
                 records.add(timer.longest);
                 if (timer.asksForTheShortest()) {
                     records.add(timer.shortest);
@@ -245,7 +301,7 @@ final class GuidedWalks {
 
         @Override
         public boolean wantsMore() {
-            return paths.wantsMore();
+            return paths.wantsMore() && !aim.isMet();
         }
     }
 }

@@ -28,8 +28,9 @@ final class PathWatch implements WalkListener {
     private final WaitWatch waits;
     private final WalkFindings findings;
     private final Interpreter interpreter;
-    private final ProbeCredit loopCredit = new ProbeCredit(WORK_OF_A_CHECK);
-    private final ProbeCredit endCredit = new ProbeCredit(WORK_OF_A_CHECK);
+    private final ProbeCredit loopCredit;
+    private final ProbeCredit endCredit;
+    private final WalkAim aim;
     private long moves;
 
     /** An earlier state of the walk, which moves on whenever the walk has grown by half, much as in Brent's method. */
@@ -48,7 +49,10 @@ final class PathWatch implements WalkListener {
     /** Whether a step or a wait has come since. Switches alone that take no time are no way to avoid a response. */
     private boolean progressed;
 
-    PathWatch(WalkTargets targets, WaitWatch waits, WalkFindings findings, Interpreter interpreter) {
+    PathWatch(WalkTargets targets, WaitWatch waits, WalkFindings findings, Interpreter interpreter, WalkAim aim) {
+        this.aim = aim;
+        loopCredit = new ProbeCredit(WORK_OF_A_CHECK, aim);
+        endCredit = new ProbeCredit(WORK_OF_A_CHECK, aim);
         this.targets = targets;
         this.waits = waits;
         this.findings = findings;
@@ -131,7 +135,7 @@ final class PathWatch implements WalkListener {
     private void checkLoop(WalkState state) {
         for (WaitTimer timer : waits.running()) {
             if (timer.isOpenSince(landmarkDepth)
-                    && findings.wants(timer.question, state.depth())
+                    && aim.isWorthASearch(timer.question, state.depth())
                     && isFairLoop(timer.question, state)) {
                 check(timer.question, state, landmarkDepth, loopCredit);
             }
@@ -174,7 +178,7 @@ final class PathWatch implements WalkListener {
     }
 
     private void check(int question, WalkState state, int loop, ProbeCredit credit) {
-        if (!findings.wants(question, state.depth())) {
+        if (!aim.isWorthASearch(question, state.depth())) {
             return;
         }
         Verdict.Trace trace = new Verdict.Trace(targets.model.initial(), state.moves(), loop, Witness.Path.WHOLE);

@@ -16,19 +16,25 @@ final class ProbeCredit {
     private static final long FIRST_WORK = 50_000;
 
     private final long workOfASearch;
+    private final WalkAim aim;
     private long spent;
 
-    ProbeCredit(long workOfASearch) {
+    ProbeCredit(long workOfASearch, WalkAim aim) {
+        this.aim = aim;
         this.workOfASearch = workOfASearch;
     }
 
     /** Whether a search may start, once the walks have made so many moves in all. */
     boolean allows(long moves) {
-        return spent < FIRST_WORK + WORK_EARNED * moves;
+        return aim.isSet() ? aim.maySearch() : spent < FIRST_WORK + WORK_EARNED * moves;
     }
 
     void spend(long work) {
-        spent += work;
+        if (aim.isSet()) {
+            aim.spend(work);
+        } else {
+            spent += work;
+        }
     }
 
     /** Runs a search and pays for it. Returns nothing if the search cannot settle its question within its budget. */

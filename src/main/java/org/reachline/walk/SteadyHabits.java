@@ -22,8 +22,6 @@ import org.reachline.model.StateFormula.Fires;
  * together and with one period, where a single one that works on would keep the line's state from repeating.
  */
 final class SteadyHabits {
-    private static final Pattern NUMBERS = Pattern.compile("\\[[^]]*]|\\d+");
-
     /** Weights lie so many powers of ten apart at most, so that nearly every choice goes the same way each time. */
     private static final int DECADES = 30;
 
@@ -40,7 +38,7 @@ final class SteadyHabits {
     SteadyHabits(WalkNets nets, List<Property> properties) {
         Map<String, Integer> kindsByName = new HashMap<>();
         ToIntFunction<String> kindOf =
-                name -> kindsByName.computeIfAbsent(NUMBERS.matcher(name).replaceAll(""), _ -> kindsByName.size());
+                name -> kindsByName.computeIfAbsent(StationNames.kindOf(name), _ -> kindsByName.size());
         kinds = nets.habitNames().stream().mapToInt(kindOf).toArray();
         stationKinds = nets.habitNames().stream()
                 .map(name -> name.substring(0, name.indexOf('.') + 1))

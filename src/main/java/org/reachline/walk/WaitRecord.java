@@ -18,12 +18,13 @@ final class WaitRecord {
 
     private @Nullable Run run;
 
-    /**
-     * A path that ends with the record's wait, which begins after so many moves.
-     *
-     * @param settled the habits that keep close to that wait
-     */
-    record Run(WalkPath path, int from, WalkHabits habits, WalkHabits settled) {}
+    /** A path that ends with the record's wait, which begins after so many moves. */
+    record Run(WalkPath path, int from, WalkHabits habits, boolean longest) {
+        /** Returns the habits that keep close to that wait. */
+        WalkHabits settled(WalkNets nets) {
+            return habits.settled(nets.namesFired(path, from), longest);
+        }
+    }
 
     WaitRecord(boolean longest) {
         this.longest = longest;
@@ -56,7 +57,7 @@ final class WaitRecord {
     /** Keeps the walk that has just ended, if it has set the record. */
     void keep(WalkState last, WalkHabits habits) {
         if (fresh) {
-            run = new Run(last.path(to), from, habits, habits.settled(last.namesFired(from, to), longest));
+            run = new Run(last.path(to), from, habits, longest);
             fresh = false;
         }
     }

@@ -156,7 +156,7 @@ final class WaitTimer {
     private boolean fairnessMayForbidRest(WalkState state) {
         for (Fires fair : claim.scope().fair()) {
             for (int transition : signals.transitions(fair)) {
-                if (state.net().indexed.isEnabled(transition, state.marking())) {
+                if (state.net().isEnabled(transition, state.marking())) {
                     return true;
                 }
             }

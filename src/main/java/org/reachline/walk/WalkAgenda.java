@@ -70,6 +70,11 @@ final class WalkAgenda {
         return Math.max(openings[entry], state.now());
     }
 
+    /** Whether a moment is later than the first of an entry's window, which may have passed. */
+    boolean isLate(int entry, long moment) {
+        return moment > openings[entry];
+    }
+
     boolean isOpen(int entry, long moment) {
         return openings[entry] <= moment && moment <= closings[entry];
     }
@@ -115,7 +120,7 @@ final class WalkAgenda {
             remove(size - 1);
         }
         for (int transition : state.net().indexed.spontaneous()) {
-            update(transition, true);
+            update(state.net(), transition, true);
         }
         survey();
     }
@@ -124,14 +129,12 @@ final class WalkAgenda {
     void afterStep(int[] step, int count) {
         WalkNet net = state.net();
         for (int index = 0; index < count; index++) {
-            for (Take take : net.takes[step[index]]) {
-                updateReaders(net, take.place());
-            }
-            for (Put put : net.puts[step[index]]) {
-                updateReaders(net, put.place());
+            int[] changes = net.changes[step[index]];
+            for (int pair = 0; pair < changes.length; pair += 2) {
+                updateReaders(net, changes[pair]);
             }
             if (net.takes[step[index]].length == 0 && entries[step[index]] != ABSENT) {
-                update(step[index], true);
+                update(net, step[index], true);
             }
         }
         survey();
@@ -139,21 +142,20 @@ final class WalkAgenda {
 
     private void updateReaders(WalkNet net, int place) {
         for (int transition : net.takers[place]) {
-            update(transition, true);
+            update(net, transition, true);
         }
         for (int transition : net.testers[place]) {
-            update(transition, false);
+            update(net, transition, false);
         }
     }
 
-    private void update(int transition, boolean clockWasReset) {
-        IndexedNet net = state.net().indexed;
+    private void update(WalkNet net, int transition, boolean clockWasReset) {
         boolean enabled = net.isEnabled(transition, state.marking());
         if (entries[transition] != ABSENT && (clockWasReset || !enabled)) {
             remove(entries[transition]);
         }
         if (enabled && entries[transition] == ABSENT) {
-            add(net, transition);
+            add(net.indexed, transition);
         }
     }
 
@@ -195,7 +197,8 @@ final class WalkAgenda {
         if (habits.steady()) {
             return habits.neglect()[net.habits[transition]] == 0 ? opening : FOREVER;
         }
-        double chance = net.operators[transition] ? 1 - habits.neglect()[net.habits[transition]] : habits.faults();
+        double chance =
+                (1 - habits.neglect()[net.habits[transition]]) * (net.operators[transition] ? 1 : habits.faults());
         if (random.nextDouble() >= chance) {
             return FOREVER;
         }

@@ -1,5 +1,10 @@
 package org.reachline.walk;
 
+import org.reachline.decide.Ruling;
+import org.reachline.decide.Question;
+import java.util.Map;
+import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -29,18 +34,19 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
     /** The slice for what the proofs have left open, and for the bounds that no run has met. */
     public static final WalkDecider LONGER = new WalkDecider(2, 1_000, 10_000_000);
 
-    private static final long MOVES_OF_A_SERIES = 1_000_000;
-    private static final int MOST_SERIES = 32;
+    private static final long MOVES_OF_A_SERIES = 250_000;
+    private static final int MOST_SERIES = 16;
 
-    /** All verdicts wait for a slice that only turns bounds into values. So that has less work, in shorter series. */
+    /** A round that finds a new failure is not counted, up to the work of so many slices. */
+    private static final int SPARE_SLICES = 3;
+
+    /** All verdicts wait for a slice that only turns bounds into values. So that has less work. */
     private static final long MOST_MOVES_FOR_BOUNDS = 2_000_000;
 
-    private static final long MOVES_OF_A_SERIES_FOR_BOUNDS = 250_000;
-
     /** Rounds double from the first length on, so that an easy failure is posted at once. */
-    private static final long FIRST_ROUND = 8_192;
+    private static final long FIRST_ROUND = 4_096;
 
-    private static final long LONGEST_ROUND = 131_072;
+    private static final long LONGEST_ROUND = 65_536;
 
     /** How many times shorter a trace must be to replace one that is posted. */
     private static final double GAIN_BETWEEN_ROUNDS = 4;
@@ -57,30 +63,56 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
                 .mapToLong(configuration -> 1 + configuration.transitions().size())
                 .sum();
         long moves = Math.min(mostMoves, movesPerTransition * transitions);
-        long movesOfASeries = MOVES_OF_A_SERIES;
         if (board.isDecided()) {
             moves = Math.min(moves, MOST_MOVES_FOR_BOUNDS);
-            movesOfASeries = MOVES_OF_A_SERIES_FOR_BOUNDS;
         }
-        WalkNets nets = new WalkNets(model);
-        WalkTargets targets = new WalkTargets(board);
-        SplittableRandom random = new SplittableRandom(seed);
-        List<GuidedWalks> series = Stream.generate(
-                        () -> new GuidedWalks(nets, targets, board.interpreter(), random.split()))
-                .limit(Math.clamp(moves / movesOfASeries, 1, MOST_SERIES))
-                .toList();
+        List<GuidedWalks> series = seriesFor(board, Math.clamp(moves / MOVES_OF_A_SERIES, 1, MOST_SERIES));
+        WalkFindings findings = series.getFirst().findings();
         long left = moves / series.size();
+        long spare = SPARE_SLICES * left;
         for (long length = FIRST_ROUND; left > 0 && hasWork(board); length = Math.min(2 * length, LONGEST_ROUND)) {
             long round = Math.min(length, left);
+            int failures = findings.failureCount();
             var _ = resources.map(series, walks -> {
                 walks.run(round);
                 return walks;
             });
-            series.forEach(walks -> walks.post(board, GAIN_BETWEEN_ROUNDS));
+            series.stream().skip(1).forEach(series.getFirst()::learnFrom);
+            series.stream().skip(1).forEach(walks -> walks.learnFrom(series.getFirst()));
+            post(findings.newsFor(board, GAIN_BETWEEN_ROUNDS), board, resources);
+            series.forEach(walks -> walks.postSightings(board));
             series.forEach(walks -> walks.aim(board));
-            left -= round;
+            if (findings.failureCount() > failures && spare >= round) {
+                spare -= round;
+            } else {
+                left -= round;
+            }
         }
-        series.forEach(walks -> walks.post(board, GAIN_AT_THE_END));
+        post(findings.newsFor(board, GAIN_AT_THE_END), board, resources);
+    }
+
+    /** Deals the configurations out among the series. If there are more series, several share one. */
+    private List<GuidedWalks> seriesFor(Board board, int count) {
+        WalkNets nets = new WalkNets(board.questions().model());
+        WalkTargets targets = new WalkTargets(board);
+        SplittableRandom random = new SplittableRandom(seed);
+        int configurations = nets.model().configurations().size();
+        List<GuidedWalks> series = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            BitSet share = new BitSet();
+            for (int turn = index; turn < Math.max(count, configurations); turn += count) {
+                share.set(turn % configurations);
+            }
+            series.add(new GuidedWalks(nets, targets, board.interpreter(), share, random.split()));
+        }
+        return series;
+    }
+
+    private static void post(Map<Question, Ruling.Failed> failures, Board board, Resources resources) {
+        var _ = resources.map(List.copyOf(failures.entrySet()), failure -> {
+            board.fail(failure.getKey(), failure.getValue());
+            return true;
+        });
     }
 
     private static boolean hasWork(Board board) {

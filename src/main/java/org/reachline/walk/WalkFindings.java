@@ -1,5 +1,9 @@
 package org.reachline.walk;
 
+import java.util.SplittableRandom;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,13 +28,16 @@ final class WalkFindings {
     private final @Nullable Failure[] failures;
     private final BitSet sighted = new BitSet();
 
-    /** The numbers of the questions that have failed, in the order of their discovery. */
+    /** The numbers of the questions that these walks have failed, in the order of their discovery. */
     private final List<Integer> failed = new ArrayList<>();
+
+    /** The same by {@link WalkTargets#kind}, with those that had failed before. */
+    private final Map<String, List<Integer>> failedByKind = new HashMap<>();
 
     private WalkHabits habits;
 
-    /** @param habits those of the walk that has found it */
-    record Failure(WalkPath path, int loop, WalkHabits habits) {}
+    /** @param habits those of the walk that has found it, or null if it was known before */
+    record Failure(WalkPath path, int loop, @Nullable WalkHabits habits) {}
 
     WalkFindings(WalkTargets targets, WalkHabits habits) {
         this.targets = targets;
@@ -38,6 +45,7 @@ final class WalkFindings {
         lengths = new int[targets.size()];
         Arrays.fill(lengths, Integer.MAX_VALUE);
         failures = new Failure[targets.size()];
+        targets.earlierFailures.forEach(this::keep);
     }
 
     /** Returns those of the walk in progress. */
@@ -66,13 +74,25 @@ final class WalkFindings {
     }
 
     void fail(int question, WalkPath path, int loop) {
+        keep(question, new Failure(path, loop, habits));
+    }
+
+    private void keep(int question, Failure failure) {
         if (!hasFailed(question)) {
-            failed.add(question);
+            failedByKind.computeIfAbsent(targets.kind(question), _ -> new ArrayList<>()).add(question);
+            if (failure.habits() != null) {
+                failed.add(question);
+            }
         }
-        if (wants(question, path.size())) {
-            lengths[question] = path.size();
-            failures[question] = new Failure(path, loop, habits);
+        if (wants(question, failure.path().size())) {
+            lengths[question] = failure.path().size();
+            failures[question] = failure;
         }
+    }
+
+    /** Takes over another series' failures, where they are new or shorter. */
+    void learnFrom(WalkFindings other) {
+        other.failed.forEach(question -> keep(question, other.failure(question)));
     }
 
     /** A walk has met the goal of an {@code EF}, or the premise of a property. */
@@ -84,23 +104,43 @@ final class WalkFindings {
         return failed.size();
     }
 
-    Failure failure(int position) {
-        return requireNonNull(failures[failed.get(position)]);
+    /** Takes the number of a question that has failed. */
+    Failure failure(int question) {
+        return requireNonNull(failures[question]);
+    }
+
+    /** Draws one of the {@link #failureCount} failures that these walks have found. */
+    Failure drawFailure(SplittableRandom random) {
+        return failure(failed.get(random.nextInt(failed.size())));
+    }
+
+    /** Returns numbers of questions. The caller does not change the list. */
+    List<Integer> failedOfKind(String kind) {
+        return failedByKind.getOrDefault(kind, List.of());
+    }
+
+    long heapBytes() {
+        return failed.stream().mapToLong(question -> failure(question).path().heapBytes()).sum();
     }
 
     /**
-     * Posts what the board lacks. The board replays each failure, which costs far more than its walk did. So one that replaces
+     * Returns the failures that the board lacks. The board replays each, which costs far more than its walk did. So one that replaces
      * another must be shorter by a factor.
      */
-    void post(Board board, double leastGain) {
+    Map<Question, Ruling.Failed> newsFor(Board board, double leastGain) {
+        Map<Question, Ruling.Failed> news = new LinkedHashMap<>();
         for (int number : failed) {
             Question question = targets.question(number);
             Failure failure = requireNonNull(failures[number]);
             if (!(board.ruling(question).orElse(null) instanceof Ruling.Failed known)
                     || failure.path().size() * leastGain < known.moves().size()) {
-                board.fail(question, new Ruling.Failed(HOW, failure.path().moves(), failure.loop()));
+                news.put(question, new Ruling.Failed(HOW, failure.path().moves(), failure.loop()));
             }
         }
+        return news;
+    }
+
+    void postSightings(Board board) {
         sighted.stream().mapToObj(targets::question).forEach(question -> {
             if (question instanceof Question.NeverTriggered(int property)) {
                 board.sawTrigger(property);

@@ -9,9 +9,9 @@ import java.util.SplittableRandom;
  *
  * @param lateness for each name of a transition, the chance that it fires at the end of its window rather than the start
  * @param weights for each name, how strongly it wins ties and choices
- * @param neglect for each name of an operator's transition, the chance that the operator does not act on an occasion
+ * @param neglect for each name of an {@code anytime} transition, the chance that it leaves out an occasion
  * @param inside the chance that a transition fires anywhere within its window instead
- * @param faults the chance that an {@code anytime} transition that is not an operator's takes an occasion
+ * @param faults the chance that an {@code anytime} transition that is not an operator's takes one of the other occasions
  * @param switching the chance, in each state, that a switch is tried
  * @param racing the chance, in each state, that a transition is planned anew so that it {@link WalkRaces races} with another
  * @param steady whether they are {@link SteadyHabits}. Each {@code anytime} transition then fires at once, unless it is neglected.
@@ -26,6 +26,7 @@ record WalkHabits(
         double racing,
         boolean steady) {
     private static final float[] LATENESS = {0, 0.5f, 0.5f, 1};
+    private static final float[] LATE = {1};
     private static final float[] WEIGHTS = {0.02f, 1, 1, 50};
     private static final float[] NEGLECT = {0, 0, 0, 0, 0, 0, 0.5f, 1};
     private static final float[] INSIDE = {0, 0.05f, 0.2f, 0.6f};
@@ -59,16 +60,15 @@ record WalkHabits(
 
     /** Returns these habits with a small share of them drawn anew. */
     WalkHabits varied(SplittableRandom random) {
-        WalkHabits other = draw(weights.length, random);
-        double share = 1.0 / (4 << random.nextInt(4));
+        int gap = 4 << random.nextInt(4);
         return new WalkHabits(
-                mixed(lateness, other.lateness, share, random),
-                mixed(weights, other.weights, share, random),
-                mixed(neglect, other.neglect, share, random),
-                random.nextInt(4) == 0 ? other.inside : inside,
-                random.nextInt(4) == 0 ? other.faults : faults,
-                random.nextInt(4) == 0 ? other.switching : switching,
-                random.nextInt(4) == 0 ? other.racing : racing,
+                mixed(lateness, random.nextInt(SLOW_WALKS) == 0 ? LATE : LATENESS, gap, random),
+                mixed(weights, WEIGHTS, gap, random),
+                mixed(neglect, NEGLECT, gap, random),
+                random.nextInt(4) == 0 ? one(INSIDE, random) : inside,
+                random.nextInt(4) == 0 ? one(FAULTS, random) : faults,
+                random.nextInt(4) == 0 ? one(SWITCHING, random) : switching,
+                random.nextInt(4) == 0 ? one(RACING, random) : racing,
                 false);
     }
 
@@ -89,11 +89,39 @@ record WalkHabits(
         return new WalkHabits(newLateness, newWeights, neglect, 0, faults, switching, 0, false);
     }
 
-    private static float[] mixed(float[] old, float[] fresh, double share, SplittableRandom random) {
-        for (int index = 0; index < old.length; index++) {
-            fresh[index] = random.nextDouble() < share ? fresh[index] : old[index];
+    /** Returns habits that keep a walk in its configuration as long as it can step. */
+    WalkHabits withoutSwitching() {
+        return new WalkHabits(lateness, weights, neglect, inside, faults, 0, racing, steady);
+    }
+
+    /** Returns habits in which each name has those of another. */
+    WalkHabits takenFrom(int[] others) {
+        return new WalkHabits(
+                select(lateness, others),
+                select(weights, others),
+                select(neglect, others),
+                inside,
+                faults,
+                switching,
+                racing,
+                steady);
+    }
+
+    private static float[] select(float[] values, int[] indexes) {
+        float[] selected = new float[indexes.length];
+        for (int index = 0; index < indexes.length; index++) {
+            selected[index] = values[indexes[index]];
         }
-        return fresh;
+        return selected;
+    }
+
+    /** Draws about one in so many anew. */
+    private static float[] mixed(float[] old, float[] values, int gap, SplittableRandom random) {
+        float[] mixed = old.clone();
+        for (int index = random.nextInt(gap); index < old.length; index += 1 + random.nextInt(2 * gap - 1)) {
+            mixed[index] = one(values, random);
+        }
+        return mixed;
     }
 
     private static float[] several(int count, float[] values, SplittableRandom random) {

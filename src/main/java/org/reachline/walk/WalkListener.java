@@ -1,7 +1,8 @@
 package org.reachline.walk;
 
 /**
- * Sees the moves of one walk after another, on the walker's thread. Each walk begins in the initial state. The state and the
+ * Sees the moves of one walk after another, on the walker's thread. A walk begins in the initial state, unless its
+ * {@link WalkStart} leaves moves unwatched. The state and the
  * arrays that it is shown are reused, and it must not change them.
  */
 public interface WalkListener {

@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
@@ -19,6 +20,9 @@ public final class WalkNets {
     /** By configuration and transition. */
     private final List<int[]> habits = new ArrayList<>();
 
+    private final int mostPlaces;
+    private final int mostTransitions;
+
     public WalkNets(Model model) {
         this.model = model;
         List<List<Integer>> switches = model.switchesBySource();
@@ -30,6 +34,11 @@ public final class WalkNets {
             habits.add(own);
             nets.add(Suppliers.memoize(() -> new WalkNet(model, index, own, Ints.toArray(switches.get(index)))));
         }
+        mostPlaces = model.configurations().stream()
+                .mapToInt(configuration -> configuration.places().size())
+                .max()
+                .orElse(0);
+        mostTransitions = habits.stream().mapToInt(own -> own.length).max().orElse(0);
     }
 
     public Model model() {
@@ -38,6 +47,30 @@ public final class WalkNets {
 
     WalkNet get(int configuration) {
         return nets.get(configuration).get();
+    }
+
+    int mostPlaces() {
+        return mostPlaces;
+    }
+
+    int mostTransitions() {
+        return mostTransitions;
+    }
+
+    /** Returns the indexes in {@link WalkHabits} of what a path fires after so many moves. */
+    BitSet namesFired(WalkPath path, int skipped) {
+        BitSet names = new BitSet();
+        int configuration = model.initial();
+        for (int move = 0; move < path.size(); move++) {
+            if (path.switchOf(move) != WalkPath.NO_SWITCH) {
+                configuration = model.switches().get(path.switchOf(move)).target();
+            } else if (move >= skipped) {
+                for (int transition : path.stepOf(move)) {
+                    names.set(habitOf(configuration, transition));
+                }
+            }
+        }
+        return names;
     }
 
     /** Returns how many names of transitions there are. Transitions of one name share their habits in all configurations. */

@@ -38,6 +38,10 @@ public final class WalkPath {
         return waits.size();
     }
 
+    long heapBytes() {
+        return (long) size() * (Long.BYTES + 2 * Integer.BYTES) + (long) fired.size() * Integer.BYTES;
+    }
+
     /** Returns a copy of its first moves. */
     public WalkPath first(int count) {
         WalkPath copy = new WalkPath();

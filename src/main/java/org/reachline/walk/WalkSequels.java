@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.reachline.decide.Board;
@@ -15,7 +16,7 @@ public final class WalkSequels {
 
     public WalkSequels(Board board, WalkNets nets) {
         this.board = board;
-        walks = new GuidedWalks(nets, new WalkTargets(board), board.interpreter(), new SplittableRandom(0));
+        walks = new GuidedWalks(nets, new WalkTargets(board), board.interpreter(), new BitSet(), new SplittableRandom(0));
     }
 
     /** Takes edges from the initial state. */
@@ -24,6 +25,7 @@ public final class WalkSequels {
         for (int walk = 0; walk < WALKS; walk++) {
             walks.goOnFrom(path, MOVES);
         }
-        walks.post(board, 2);
+        walks.findings().newsFor(board, 2).forEach(board::fail);
+        walks.postSightings(board);
     }
 }

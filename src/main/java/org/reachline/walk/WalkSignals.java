@@ -191,11 +191,9 @@ final class WalkSignals implements WalkListener {
         WalkNet net = before.net();
         for (int index = 0; index < count; index++) {
             table.lastFirings[transitions[index]] = moveNumber;
-            for (Take take : net.takes[transitions[index]]) {
-                forget(take.place());
-            }
-            for (Put put : net.puts[transitions[index]]) {
-                forget(put.place());
+            int[] changes = net.changes[transitions[index]];
+            for (int pair = 0; pair < changes.length; pair += 2) {
+                forget(changes[pair]);
             }
         }
     }

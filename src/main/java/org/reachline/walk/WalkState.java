@@ -25,16 +25,15 @@ public final class WalkState {
     private int[] spareMarking;
 
     private long[] spareResetTimes;
+    private final int[] spareStep;
     private long now;
     private long longestWait;
 
     WalkState(WalkNets nets) {
         this.nets = nets;
         net = nets.get(nets.model().initial());
-        int places = nets.model().configurations().stream()
-                .mapToInt(configuration -> configuration.places().size())
-                .max()
-                .orElse(0);
+        int places = nets.mostPlaces();
+        spareStep = new int[nets.mostTransitions()];
         marking = new int[places];
         resetTimes = new long[places];
         spareMarking = new int[places];
@@ -98,33 +97,8 @@ public final class WalkState {
     /** Returns the state after the first moves of its path. */
     State stateAfter(int moves) {
         WalkState earlier = new WalkState(nets);
-        earlier.restart();
-        for (int move = 0; move < moves; move++) {
-            if (path.switchOf(move) == WalkPath.NO_SWITCH) {
-                int[] step = path.stepOf(move);
-                earlier.fire(path.waitOf(move), step, step.length);
-            } else {
-                earlier.reconfigure(path.waitOf(move), path.switchOf(move));
-            }
-        }
+        earlier.jumpTo(path, moves);
         return earlier.state();
-    }
-
-    /** Returns the indexes in {@link WalkHabits} of what a stretch of its moves has fired. */
-    BitSet namesFired(int from, int to) {
-        BitSet names = new BitSet();
-        WalkNet current = nets.get(nets.model().initial());
-        for (int move = 0; move < to; move++) {
-            if (path.switchOf(move) != WalkPath.NO_SWITCH) {
-                current = nets.get(
-                        nets.model().switches().get(path.switchOf(move)).target());
-            } else if (move >= from) {
-                for (int transition : path.stepOf(move)) {
-                    names.set(current.habits[transition]);
-                }
-            }
-        }
-        return names;
     }
 
     WalkNet net() {
@@ -162,11 +136,19 @@ public final class WalkState {
         return marking[place] == 0 ? 0 : net.indexed.stop(place) - clock(place);
     }
 
-    void restart() {
+    /** Goes to the state after the first moves of another's path. */
+    void jumpTo(WalkPath other, int moves) {
         now = 0;
         path.clear();
         net = nets.get(nets.model().initial());
         declare(net, marking, resetTimes);
+        for (int move = 0; move < moves; move++) {
+            if (other.switchOf(move) == WalkPath.NO_SWITCH) {
+                fire(other.waitOf(move), spareStep, other.readStep(move, spareStep));
+            } else {
+                reconfigure(other.waitOf(move), other.switchOf(move));
+            }
+        }
     }
 
     /** Whether no place can get more tokens by a step than an int holds. */
@@ -174,9 +156,12 @@ public final class WalkState {
         long fullest = 0;
         long added = 0;
         for (int index = 0; index < count; index++) {
-            for (Put put : net.puts[transitions[index]]) {
-                fullest = Math.max(fullest, marking[put.place()]);
-                added += put.weight();
+            int[] changes = net.changes[transitions[index]];
+            for (int pair = 0; pair < changes.length; pair += 2) {
+                if (changes[pair + 1] > 0) {
+                    fullest = Math.max(fullest, marking[changes[pair]]);
+                    added += changes[pair + 1];
+                }
             }
         }
         return fullest + added <= Integer.MAX_VALUE;
@@ -186,13 +171,10 @@ public final class WalkState {
         path.addStep(wait, transitions, count);
         now += wait;
         for (int index = 0; index < count; index++) {
-            for (Take take : net.takes[transitions[index]]) {
-                marking[take.place()] -= take.weight();
-                resetTimes[take.place()] = now;
-            }
-            for (Put put : net.puts[transitions[index]]) {
-                marking[put.place()] += put.weight();
-                resetTimes[put.place()] = now;
+            int[] changes = net.changes[transitions[index]];
+            for (int pair = 0; pair < changes.length; pair += 2) {
+                marking[changes[pair]] += changes[pair + 1];
+                resetTimes[changes[pair]] = now;
             }
         }
     }

@@ -1,5 +1,10 @@
 package org.reachline.walk;
 
+import java.util.TreeMap;
+import org.reachline.model.language.text.RequiredEvent;
+import org.reachline.model.ClaimScope;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
@@ -25,6 +30,20 @@ final class WalkTargets {
     /** The numbers of the questions that were open when the targets were chosen. */
     private final BitSet open = new BitSet();
 
+    /** By the number of the question. */
+    private final List<Subject> subjects = new ArrayList<>();
+
+    /**
+     * What a question is about.
+     *
+     * @param configuration where it is judged, or {@link #EVERYWHERE}
+     * @param name is the same in all configurations
+     * @param kind is the same for equal stations too
+     */
+    record Subject(int configuration, String name, String kind) {
+        static final int EVERYWHERE = -1;
+    }
+
     /** These are by configuration. Nobody changes them after the constructor. */
     final ListMultimap<Integer, Integer> localQuestions = ArrayListMultimap.create();
 
@@ -46,16 +65,26 @@ final class WalkTargets {
     /** The properties that ask for the largest value of a sum. */
     final List<Integer> bounds = new ArrayList<>();
 
+    /** What the board held, by the number of the question. */
+    final Map<Integer, WalkFindings.Failure> earlierFailures = new TreeMap<>();
+
     /** A state with the formula answers the question. */
     record Sought(int question, StateFormula formula) {}
 
     WalkTargets(Board board) {
         questions = board.questions();
         model = questions.model();
+        Map<String, String> kinds = new HashMap<>();
         for (Question question : questions.all()) {
             int number = numbered.size();
             numbered.add(question);
             open.set(number, board.isOpen(question));
+            subjects.add(new Subject(
+                    configurationOf(question), nameOf(question), kinds.computeIfAbsent(nameOf(question), StationNames::kindOf)));
+            if (board.ruling(question).orElse(null) instanceof Ruling.Failed failure) {
+                earlierFailures.put(
+                        number, new WalkFindings.Failure(WalkPath.of(failure.moves()), failure.loop(), null));
+            }
             switch (question) {
                 case Question.Local local -> {
                     if (board.isOpen(question)) {
@@ -76,6 +105,32 @@ final class WalkTargets {
                 }
             }
         }
+    }
+
+    private int configurationOf(Question question) {
+        if (question instanceof Question.PropertyHolds(int index)) {
+            ClaimScope scope = questions.claim(index).scope();
+            return scope.isLocal() ? scope.presence().indexOf(ClaimScope.Presence.JUDGED) : Subject.EVERYWHERE;
+        }
+        return question instanceof Question.Local local ? local.configuration() : Subject.EVERYWHERE;
+    }
+
+    private String nameOf(Question question) {
+        return switch (question) {
+            case Question.InvariantHolds(int where, int index) ->
+                model.configurations().get(where).invariants().get(index).name();
+            case Question.PropertyHolds(int index) -> questions.properties().get(index).name();
+            case Question.NoLostEvent(RequiredEvent event) -> event.input();
+            default -> question.getClass().getSimpleName();
+        };
+    }
+
+    Subject subject(int number) {
+        return subjects.get(number);
+    }
+
+    String kind(int number) {
+        return subject(number).kind();
     }
 
     /** Whether a property is open, or its trigger has not been seen, or it is proved with a bound that no run has met. */

@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -63,6 +64,19 @@ public final class WalkTour {
         focus = configurations;
     }
 
+    Optional<WalkPath> entryOf(int configuration) {
+        return Optional.ofNullable(entries[configuration]);
+    }
+
+    /** Takes over another tour's paths, where they are new or shorter. */
+    void learnFrom(WalkTour other) {
+        for (int configuration = 0; configuration < entries.length; configuration++) {
+            WalkPath own = entries[configuration];
+            WalkPath theirs = other.entries[configuration];
+            entries[configuration] = theirs != null && (own == null || theirs.size() < own.size()) ? theirs : own;
+        }
+    }
+
     /** Makes a walk from the configuration that has had the least, and returns its {@link Walker#walk cost}. */
     long walkOnce(WalkHabits habits) {
         boolean focused = !focus.isEmpty() && focus.stream().allMatch(configuration -> entries[configuration] != null);
@@ -80,13 +94,13 @@ public final class WalkTour {
         long length = (long) Math.max(FIRST_LENGTH, nets.get(least).takes.length)
                 << Integer.numberOfTrailingZeros(random.nextInt() | 1 << MOST_DOUBLINGS);
         length = habits.steady() ? length * STEADY_FACTOR : Math.min(length, effort[least]);
-        long cost = walkOn(start, Math.clamp(length, FIRST_LENGTH, LONGEST_WALK), habits);
+        long cost = walkOn(WalkStart.after(start), Math.clamp(length, FIRST_LENGTH, LONGEST_WALK), habits);
         effort[least] += cost;
         return cost;
     }
 
     /** Makes a walk from the end of a path, and returns its {@link Walker#walk cost}. */
-    long walkOn(WalkPath start, int moves, WalkHabits habits) {
+    long walkOn(WalkStart start, int moves, WalkHabits habits) {
         return walker.walk(start, moves, habits, random);
     }
 

@@ -16,6 +16,9 @@ public final class Walker {
     private static final int NONE = -1;
     private static final int MOVES_PER_POLL = 1024;
 
+    /** To follow so many moves that nobody watches takes about as long as one move. */
+    private static final int UNWATCHED_PER_MOVE = 6;
+
     /** A walk ends after so many switches without a step, since its line has most likely stopped. */
     private static final int MOST_SWITCHES = 32;
 
@@ -35,15 +38,13 @@ public final class Walker {
     private SplittableRandom random = new SplittableRandom(0);
     private WalkHabits habits;
     private int switchesInARow;
+    private int wantedSwitch;
 
     public Walker(WalkNets nets, WalkListener listener) {
         this.nets = nets;
         this.listener = listener;
         switches = nets.model().switches();
-        int mostTransitions = nets.model().configurations().stream()
-                .mapToInt(configuration -> configuration.transitions().size())
-                .max()
-                .orElse(0);
+        int mostTransitions = nets.mostTransitions();
         habits = WalkHabits.draw(nets.habitCount(), random);
         state = new WalkState(nets);
         agenda = new WalkAgenda(state, mostTransitions, habits, random);
@@ -58,25 +59,27 @@ public final class Walker {
      */
     public long walk(WalkPath start, int moves, long seed) {
         SplittableRandom source = new SplittableRandom(seed);
-        return walk(start, moves, WalkHabits.draw(nets.habitCount(), source), source);
+        return walk(WalkStart.after(start), moves, WalkHabits.draw(nets.habitCount(), source), source);
     }
 
-    long walk(WalkPath start, int moves, WalkHabits newHabits, SplittableRandom source) {
+    long walk(WalkStart start, int moves, WalkHabits newHabits, SplittableRandom source) {
         habits = newHabits;
         random = source;
         agenda.adopt(habits, random);
         long costBefore = agenda.cost() + steps.wastedTries();
-        state.restart();
+        WalkPath path = start.path();
+        state.jumpTo(path, start.unwatched());
         agenda.rebuild();
         listener.began(state);
         listener.arrived(state);
-        for (int move = 0; move < start.size(); move++) {
-            if (start.switchOf(move) == WalkPath.NO_SWITCH) {
-                fire(start.waitOf(move), start.readStep(move, steps.transitions()));
+        for (int move = start.unwatched(); move < path.size(); move++) {
+            if (path.switchOf(move) == WalkPath.NO_SWITCH) {
+                fire(path.waitOf(move), path.readStep(move, steps.transitions()));
             } else {
-                reconfigure(start.waitOf(move), start.switchOf(move));
+                reconfigure(path.waitOf(move), path.switchOf(move));
             }
         }
+        wantedSwitch = start.wantedSwitch();
         switchesInARow = 0;
         for (int move = 0; move < moves && switchesInARow < MOST_SWITCHES && listener.wantsMore() && move(); move++) {
             if (move % MOVES_PER_POLL == 0) {
@@ -87,7 +90,7 @@ public final class Walker {
             shuttle();
         }
         listener.ended(state);
-        return agenda.cost() + steps.wastedTries() - costBefore;
+        return agenda.cost() + steps.wastedTries() - costBefore + start.unwatched() / UNWATCHED_PER_MOVE;
     }
 
     /**
@@ -144,6 +147,13 @@ public final class Walker {
 
     /** Returns false if the walk cannot go on. */
     private boolean move() {
+        if (wantedSwitch != WalkPath.NO_SWITCH
+                && switches.get(wantedSwitch).source() == state.configuration()
+                && isOpen(wantedSwitch)) {
+            reconfigure(0, wantedSwitch);
+            wantedSwitch = WalkPath.NO_SWITCH;
+            return true;
+        }
         long now = state.now();
         boolean idle = agenda.firstPlan() == FOREVER || (agenda.isUrgent() && agenda.firstPlan() > now);
         if (idle || agenda.isUrgent()) {

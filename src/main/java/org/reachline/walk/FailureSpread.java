@@ -36,11 +36,11 @@ final class FailureSpread {
     private final List<Integer> own;
 
     private final int[] tries;
-    private final Map<Failure, WalkHabits> habitsOfPaths = new IdentityHashMap<>();
+    private final IdentityHashMap<Failure, WalkHabits> habitsOfPaths = new IdentityHashMap<>();
     private final Map<List<String>, int[]> exchanges = new HashMap<>();
 
     /** A walk that is meant to fail a question. */
-    record Plan(int question, WalkStart start, int moves, WalkHabits habits) {}
+    record Attempt(int question, WalkPlan plan) {}
 
     /** @param own the numbers of some open questions, each about one configuration */
     FailureSpread(
@@ -61,7 +61,10 @@ final class FailureSpread {
     }
 
     /** Plans a walk for a question that has had the fewest, if a failure of its kind is known. */
-    Optional<Plan> next() {
+    Optional<Attempt> next() {
+        if (!findings.knowsAnyFailure()) {
+            return Optional.empty();
+        }
         int chosen = -1;
         int equals = 0;
         for (int question : own) {
@@ -79,25 +82,26 @@ final class FailureSpread {
         }
         int question = chosen;
         tries[question]++;
-        Optional<Plan> bySwitch = random.nextBoolean() ? bySwitch(question) : Optional.empty();
-        return bySwitch.or(() -> Optional.of(fromEntry(question)));
+        Optional<WalkPlan> bySwitch = random.nextBoolean() ? bySwitch(question) : Optional.empty();
+        return Optional.of(new Attempt(question, bySwitch.orElseGet(() -> fromEntry(question))));
     }
 
     /** Follows the same failure in a neighbouring configuration, up to its end or some way before, and switches as soon as it can. */
-    private Optional<Plan> bySwitch(int question) {
+    private Optional<WalkPlan> bySwitch(int question) {
         Subject subject = targets.subject(question);
-        List<Plan> plans = new ArrayList<>();
+        List<WalkPlan> plans = new ArrayList<>();
         for (int example : findings.failedOfKind(subject.kind())) {
             Subject failed = targets.subject(example);
             if (failed.name().equals(subject.name()) && failed.configuration() != Subject.EVERYWHERE) {
                 for (int index : nets.get(failed.configuration()).switches) {
                     Switch change = nets.model().switches().get(index);
-                    if (change.target() == subject.configuration() && !change.kept().isEmpty()) {
+                    if (change.target() == subject.configuration()
+                            && !change.kept().isEmpty()) {
                         Failure failure = findings.failure(example);
                         int length = failure.path().size();
                         int back = random.nextInt(1 + (length >> random.nextInt(8)));
                         WalkStart start = new WalkStart(failure.path().first(length - back), 0, index);
-                        plans.add(new Plan(question, start, movesFor(back), habitsOf(failure)));
+                        plans.add(new WalkPlan(start, movesFor(back), habitsOf(failure)));
                     }
                 }
             }
@@ -106,7 +110,7 @@ final class FailureSpread {
     }
 
     /** Starts in the question's configuration, with the habits of a failure, preferably a short one. */
-    private Plan fromEntry(int question) {
+    private WalkPlan fromEntry(int question) {
         Subject subject = targets.subject(question);
         List<Integer> examples = findings.failedOfKind(subject.kind());
         int one = examples.get(random.nextInt(examples.size()));
@@ -117,10 +121,11 @@ final class FailureSpread {
         String name = targets.subject(example).name();
         if (!name.equals(subject.name())) {
             habits = habits.takenFrom(exchanges.computeIfAbsent(
-                    List.of(name, subject.name()), _ -> StationNames.exchange(name, subject.name(), nets.habitNames())));
+                    List.of(name, subject.name()),
+                    _ -> StationNames.exchange(name, subject.name(), nets.habitNames())));
         }
         WalkPath entry = tour.entryOf(subject.configuration()).orElseThrow();
-        return new Plan(question, WalkStart.after(entry), movesFor(failure.path().size()), habits);
+        return new WalkPlan(WalkStart.after(entry), movesFor(failure.path().size()), habits);
     }
 
     private static int movesFor(int exampleMoves) {
@@ -130,7 +135,7 @@ final class FailureSpread {
     private WalkHabits habitsOf(Failure failure) {
         WalkHabits habits = failure.habits();
         if (habits == null || random.nextBoolean()) {
-            habits = habitsOfPaths.computeIfAbsent(failure, _ -> pathHabits.of(failure.path(), failure.loop()));
+            habits = habitsOfPaths.computeIfAbsent(failure, _ -> pathHabits.of(failure.path(), 0, failure.loop()));
         }
         return !habits.steady() && random.nextInt(4) == 0 ? habits.varied(random) : habits.withoutSwitching();
     }

@@ -102,7 +102,8 @@ final class FutureWatch implements WalkListener {
                                 .map(FutureWatch::leadingNowhere)
                                 .toList(),
                         model.rules(),
-                        model.initial())), aim);
+                        model.initial())),
+                aim);
         hasPlannedEnds = IntStream.range(0, model.configurations().size()).anyMatch(targets.questions::isPlannedEnd);
     }
 

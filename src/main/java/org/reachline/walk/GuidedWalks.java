@@ -1,19 +1,20 @@
 package org.reachline.walk;
 
-import org.reachline.walk.WalkTargets.Subject;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.reachline.decide.Board;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.walk.WalkTargets.Subject;
 
 /**
  * One series of walks in search of failures. It divides its work between new walks, variations of those with the longest and
- * shortest waits, tries to reach a known failure in fewer moves, and tries to repeat it elsewhere. One thread uses it at a time.
+ * shortest waits and of near misses, tries to reach a known failure in fewer moves, and tries to repeat it elsewhere. One thread uses it at a time.
  */
 final class GuidedWalks {
     /** New walks get so many times the work of those that shorten a failure, and as much as those that vary a record. */
@@ -28,8 +29,8 @@ final class GuidedWalks {
     /** Walks that repeat a failure elsewhere get up to so many times the work of new ones, besides that of their successes. */
     private static final int SPREADING_PER_EXPLORING = 2;
 
-    /** A path that has grown to so many moves costs too much to go on from. */
-    private static final int LONGEST_START = 20_000;
+    /** While a requirement is open, the same for those that follow {@link Leads}. */
+    private static final double FOLLOWING_PER_EXPLORING = 0.6;
 
     private final WalkTargets targets;
     private final WalkNets nets;
@@ -45,12 +46,14 @@ final class GuidedWalks {
     private final PathWatch paths;
     private final FutureWatch futures;
     private final WalkTour tour;
+    private final Leads leads;
+    private final WalkVariations variations;
     private final WalkAim aim;
     private final FailureSpread spread;
     private final SteadyHabits steadyHabits;
 
     /** The records that are still worth beating. */
-    private final List<WaitRecord> records = new ArrayList<>();
+    private final List<WalkRecord> records = new ArrayList<>();
 
     /** While only bounds are left to meet, the habits of the walks that hold a record. Otherwise it is empty. */
     private final List<WalkHabits> recordHabits = new ArrayList<>();
@@ -60,6 +63,7 @@ final class GuidedWalks {
     private long shorteningCost;
     private long steadyCost;
     private long spreadingCost;
+    private long followingCost;
     private boolean onlyBoundsAreLeft;
 
     GuidedWalks(WalkNets nets, WalkTargets targets, Interpreter interpreter, BitSet share, SplittableRandom random) {
@@ -68,6 +72,8 @@ final class GuidedWalks {
         this.targets = targets;
         this.random = random;
         findings = new WalkFindings(targets, WalkHabits.draw(nets.habitCount(), random));
+        leads = new Leads(nets, findings);
+        variations = new WalkVariations(nets, random);
         aim = new WalkAim(targets, findings);
         signals = new WalkSignals(targets.model);
         safety = new SafetyWatch(targets, signals, findings);
@@ -92,35 +98,51 @@ final class GuidedWalks {
     /** Makes walks until they have cost about so many moves. */
     void run(long moves) {
         for (long left = moves; left > 0; ) {
-            long cost;
-            int exploringPerClimbing = recordHabits.isEmpty() ? 1 : EXPLORING_PER_CLIMBING_FOR_BOUNDS;
-            Optional<FailureSpread.Plan> plan =
-                    spreadingCost < SPREADING_PER_EXPLORING * exploringCost ? spread.next() : Optional.empty();
-            if (plan.isPresent()) {
-                cost = repeatFailure(plan.get());
-            } else if (findings.failureCount() > 0 && shorteningCost * EXPLORING_PER_SHORTENING < exploringCost) {
-                cost = shorten(findings.drawFailure(random));
-                shorteningCost += cost;
-            } else if (!records.isEmpty() && climbingCost * exploringPerClimbing < exploringCost) {
-                cost = climb(records.get(random.nextInt(records.size())));
-                climbingCost += cost;
-            } else if (!onlyBoundsAreLeft && steadyCost * EXPLORING_PER_STEADY < exploringCost) {
-                cost = explore(steadyHabitsToExplore());
-                steadyCost += cost;
-            } else {
-                cost = explore(habitsToExplore());
-                exploringCost += cost;
-            }
-            left -= cost;
+            left -= walkOnce();
         }
     }
 
-    private long repeatFailure(FailureSpread.Plan plan) {
-        findings.beginWalk(plan.habits());
-        aim.set(plan.question());
-        long cost = tour.walkOn(plan.start(), plan.moves(), plan.habits()) + aim.clear();
-        spreadingCost += findings.hasFailed(plan.question()) ? 0 : cost;
+    /** Makes a walk of the first kind that has had less than its share of the work, and returns its cost. */
+    private long walkOnce() {
+        long cost;
+        int exploringPerClimbing = recordHabits.isEmpty() ? 1 : EXPLORING_PER_CLIMBING_FOR_BOUNDS;
+        Optional<FailureSpread.Attempt> attempt =
+                spreadingCost < SPREADING_PER_EXPLORING * exploringCost ? spread.next() : Optional.empty();
+        if (attempt.isPresent()) {
+            aim.set(attempt.get().question());
+            cost = walk(attempt.get().plan()) + aim.clear();
+            spreadingCost += findings.hasFailed(attempt.get().question()) ? 0 : cost;
+        } else if (findings.failureCount() > 0 && shorteningCost * EXPLORING_PER_SHORTENING < exploringCost) {
+            cost = walk(variations.shorten(findings.drawFailure(random)));
+            shorteningCost += cost;
+        } else if (!records.isEmpty() && climbingCost * exploringPerClimbing < exploringCost) {
+            cost = variations
+                    .climb(records.get(random.nextInt(records.size())))
+                    .map(this::walk)
+                    .orElse(1L);
+            climbingCost += cost;
+        } else if (!onlyBoundsAreLeft && followingCost < FOLLOWING_PER_EXPLORING * exploringCost) {
+            cost = leads.next().map(this::follow).orElseGet(() -> explore(habitsToExplore()));
+            followingCost += cost;
+        } else if (!onlyBoundsAreLeft && steadyCost * EXPLORING_PER_STEADY < exploringCost) {
+            cost = explore(steadyHabitsToExplore());
+            steadyCost += cost;
+        } else {
+            cost = explore(habitsToExplore());
+            exploringCost += cost;
+        }
         return cost;
+    }
+
+    private long follow(Leads.Lead lead) {
+        long cost = variations.follow(lead).map(this::walk).orElse(1L);
+        lead.cost += cost;
+        return cost;
+    }
+
+    private long walk(WalkPlan plan) {
+        findings.beginWalk(plan.habits());
+        return tour.walkOn(plan.start(), plan.moves(), plan.habits());
     }
 
     private long explore(WalkHabits habits) {
@@ -148,56 +170,27 @@ final class GuidedWalks {
                 : WalkHabits.draw(nets.habitCount(), random);
     }
 
-    /** Goes on from a state on the way to a failure, but not as far as that was. */
-    private long shorten(WalkFindings.Failure failure) {
-        int length = failure.path().size();
-        int kept = random.nextInt(1 + (length >> random.nextInt(8)));
-        return walkOn(WalkStart.after(failure.path().first(kept)), length - kept - 1, requireNonNull(failure.habits()));
-    }
-
-    /**
-     * Goes on from a state within a record's wait, or not long before it. If the way there is long, it also tries the same habits
-     * from an earlier state, since each later try must follow that way again.
-     */
-    private long climb(WaitRecord record) {
-        WaitRecord.Run run = record.run();
-        if (run == null || run.path().size() > LONGEST_START) {
-            return 1;
-        }
-        int length = run.path().size();
-        int span = length - run.from() + 8;
-        if (run.from() > 2 * span && random.nextBoolean()) {
-            int kept = random.nextInt(1 + (run.from() >> random.nextInt(8)));
-            return walkOn(startOn(run, kept), 3 * span, run.settled(nets));
-        }
-        int back = Math.min(length, random.nextInt(1 + (span << 2 >> random.nextInt(5))));
-        return walkOn(
-                startOn(run, length - back), back + span, random.nextBoolean() ? run.settled(nets) : run.habits());
-    }
-
-    /** The moves before the one that begins the record's wait have been watched before. */
-    private static WalkStart startOn(WaitRecord.Run run, int kept) {
-        return new WalkStart(run.path().first(kept), Math.clamp(run.from() - 1, 0, kept), WalkPath.NO_SWITCH);
-    }
-
     /** Makes one walk from the end of a path, with new habits. */
     void goOnFrom(WalkPath start, int moves) {
-        walkOn(WalkStart.after(start), moves, WalkHabits.draw(nets.habitCount(), random));
+        var _ = walk(new WalkPlan(WalkStart.after(start), moves, WalkHabits.draw(nets.habitCount(), random)));
     }
 
-    private long walkOn(WalkStart start, int moves, WalkHabits model) {
-        WalkHabits habits = model.steady() && random.nextBoolean() ? model : model.varied(random);
-        findings.beginWalk(habits);
-        return tour.walkOn(start, moves, habits);
+    /** Returns about what the paths of its records take. */
+    long heapBytesOfRecords() {
+        return leads.heapBytes()
+                + waits.timers().stream()
+                        .mapToLong(timer -> timer.longest.heapBytes() + timer.shortest.heapBytes())
+                        .sum();
     }
 
     WalkFindings findings() {
         return findings;
     }
 
-    /** Takes over the failures of another series, and its paths into configurations. */
+    /** Takes over the failures and leads of another series, and its paths into configurations. */
     void learnFrom(GuidedWalks other) {
         findings.learnFrom(other.findings);
+        leads.learnFrom(other.leads);
         tour.learnFrom(other.tour);
     }
 
@@ -227,14 +220,17 @@ final class GuidedWalks {
         focus.and(helpsOthers ? wanted : share);
         tour.focusOn(focus);
         for (WaitTimer timer : waits.timers()) {
-            WaitRecord.Run longest = timer.longest.run();
+            WalkRecord.Run longest = timer.longest.run();
             if (onlyBoundsAreLeft && longest != null) {
                 recordHabits.add(longest.habits());
             }
             // A steady walk's wait is mostly a stall of thousands of moves, which costs much to vary and cannot grow.
             boolean stalled = longest != null && longest.habits().steady() && !onlyBoundsAreLeft && !timer.hasLimit();
             boolean isOwn = focus.stream().anyMatch(timer::isJudgedIn);
-            if (timer.longest.exists() && isOwn && !stalled && WalkTargets.isWanted(board, targets.property(timer.question))) {
+            if (timer.longest.exists()
+                    && isOwn
+                    && !stalled
+                    && WalkTargets.isWanted(board, targets.property(timer.question))) {
                 records.add(timer.longest);
                 if (timer.asksForTheShortest()) {
                     records.add(timer.shortest);
@@ -248,6 +244,7 @@ final class GuidedWalks {
         @Override
         public void began(WalkState initial) {
             signals.began(initial);
+            leads.began(initial);
             waits.began(initial);
             paths.began(initial);
             futures.began(initial);
@@ -264,6 +261,7 @@ final class GuidedWalks {
         @Override
         public void firing(WalkState before, long wait, int[] transitions, int count) {
             signals.firing(before, wait, transitions, count);
+            leads.firing(before, wait, transitions, count);
             safety.firing(before, wait, transitions, count);
             paths.firing(before, wait, transitions, count);
             futures.firing(before, wait, transitions, count);
@@ -272,6 +270,7 @@ final class GuidedWalks {
         @Override
         public void switching(WalkState before, long wait, int switchIndex) {
             signals.switching(before, wait, switchIndex);
+            leads.switching(before, wait, switchIndex);
             waits.switching(before, wait, switchIndex);
             paths.switching(before, wait, switchIndex);
             futures.switching(before, wait, switchIndex);
@@ -284,6 +283,7 @@ final class GuidedWalks {
 
         @Override
         public void ended(WalkState last) {
+            leads.ended(last);
             waits.ended(last);
             paths.ended(last);
             futures.ended(last);

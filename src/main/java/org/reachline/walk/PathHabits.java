@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 import org.reachline.model.task.Verdict;
 
 /**
- * Reads habits off a failure's path, whoever has found it. Each transition keeps to the last choice that the path made for it, so a
+ * Reads habits off the path to a failure or a near miss, whoever has found it. Each transition keeps to the last choice that the path made for it, so a
  * walk with these habits runs the path's last race at every occasion. One thread uses it at a time.
  */
 final class PathHabits {
@@ -31,8 +31,8 @@ final class PathHabits {
         step = new int[nets.mostTransitions()];
     }
 
-    /** Those of a loop are {@link WalkHabits#steady}. Only the {@code anytime} transitions that the path fires are not neglected. */
-    WalkHabits of(WalkPath path, int loop) {
+    /** Those of a loop are {@link WalkHabits#steady}. Only the {@code anytime} transitions that the path fires are not neglected. It reads all but the first {@code skipped} moves. */
+    WalkHabits of(WalkPath path, int skipped, int loop) {
         WalkHabits habits = new WalkHabits(
                 new float[nets.habitCount()],
                 new float[nets.habitCount()],
@@ -44,9 +44,9 @@ final class PathHabits {
                 loop != Verdict.Trace.NO_LOOP);
         Arrays.fill(habits.weights(), 1);
         Arrays.fill(habits.neglect(), 1);
-        state.jumpTo(path, 0);
+        state.jumpTo(path, skipped);
         agenda.rebuild();
-        for (int move = 0; move < path.size(); move++) {
+        for (int move = skipped; move < path.size(); move++) {
             if (path.switchOf(move) == WalkPath.NO_SWITCH) {
                 int count = path.readStep(move, step);
                 note(habits, state.now() + path.waitOf(move), count);

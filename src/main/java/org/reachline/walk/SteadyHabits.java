@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
-import java.util.regex.Pattern;
 import org.reachline.model.Fairness;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula.Fires;

@@ -24,9 +24,9 @@ final class WaitTimer {
     final int question;
 
     /** The longest time that a wait has lasted, or can by letting time pass, and the shortest time of a response. */
-    final WaitRecord longest = new WaitRecord(true);
+    final WalkRecord longest = new WalkRecord(true);
 
-    final WaitRecord shortest = new WaitRecord(false);
+    final WalkRecord shortest = new WalkRecord(false);
 
     private final Claim.LeadsTo claim;
     private final Model model;

@@ -5,7 +5,6 @@ import static org.reachline.semantics.step.WaitRange.FOREVER;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.reachline.model.Formula;
-import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.WaitRange;

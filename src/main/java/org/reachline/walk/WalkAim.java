@@ -50,7 +50,8 @@ final class WalkAim {
     /** Whether a failure with so many moves is of use. An aimed walk seeks only first failures, of kinds that have failed elsewhere. */
     boolean isWorthASearch(int other, int length) {
         return isSet()
-                ? !findings.hasFailed(other) && !findings.failedOfKind(targets.kind(other)).isEmpty()
+                ? !findings.hasFailed(other)
+                        && !findings.failedOfKind(targets.kind(other)).isEmpty()
                 : findings.wants(other, length);
     }
 }

@@ -1,24 +1,24 @@
 package org.reachline.walk;
 
-import org.reachline.decide.Ruling;
-import org.reachline.decide.Question;
-import java.util.Map;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
+import org.reachline.decide.Question;
 import org.reachline.decide.Resources;
+import org.reachline.decide.Ruling;
 import org.reachline.model.Model;
+import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Answers a board's questions by one slice of guided random walks. It posts only what real runs show: failures, the goals of
  * {@code EF}, and the configurations, firings, triggers and times that it has met.
  *
- * <p>The walks form several series, which run side by side in rounds and post between them. What a slice posts depends on its
+ * <p>The walks form several series, which run side by side in rounds and share and post their findings between them. Each has its own configurations. What a slice posts depends on its
  * seed, its size and what the board holds, but not on the number of cores.
  *
  * @param movesPerTransition the slice's work for each transition of each configuration, so that a small model gets little
@@ -26,13 +26,13 @@ import org.reachline.model.Model;
  */
 public record WalkDecider(long seed, long movesPerTransition, long mostMoves) implements Decider {
     /** The slice to run before any proof. It takes a large plant about a second of one core. */
-    public static final WalkDecider FIRST = new WalkDecider(1, 100, 1_000_000);
+    public static final WalkDecider FIRST = new WalkDecider(1, 400, 1_000_000);
 
     /** A tenth of that, for a model whose proofs must wait their turn. It finds most plain bugs. */
-    public static final WalkDecider BRIEF = new WalkDecider(3, 10, 100_000);
+    public static final WalkDecider BRIEF = new WalkDecider(3, 40, 100_000);
 
     /** The slice for what the proofs have left open, and for the bounds that no run has met. */
-    public static final WalkDecider LONGER = new WalkDecider(2, 1_000, 10_000_000);
+    public static final WalkDecider LONGER = new WalkDecider(2, 2_000, 10_000_000);
 
     private static final long MOVES_OF_A_SERIES = 250_000;
     private static final int MOST_SERIES = 16;
@@ -42,6 +42,11 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
 
     /** All verdicts wait for a slice that only turns bounds into values. So that has less work. */
     private static final long MOST_MOVES_FOR_BOUNDS = 2_000_000;
+
+    /** About what the tables of a model take for each transition: once, and in each series. */
+    private static final long SHARED_BYTES_OF_A_TRANSITION = 500;
+
+    private static final long OWN_BYTES_OF_A_TRANSITION = 50;
 
     /** Rounds double from the first length on, so that an easy failure is posted at once. */
     private static final long FIRST_ROUND = 4_096;
@@ -66,7 +71,17 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
         if (board.isDecided()) {
             moves = Math.min(moves, MOST_MOVES_FOR_BOUNDS);
         }
-        List<GuidedWalks> series = seriesFor(board, Math.clamp(moves / MOVES_OF_A_SERIES, 1, MOST_SERIES));
+        int count = Math.clamp(moves / MOVES_OF_A_SERIES, 1, MOST_SERIES);
+        long tableBytes = transitions * (SHARED_BYTES_OF_A_TRANSITION + count * OWN_BYTES_OF_A_TRANSITION);
+        try (MemoryAccount tables = resources.memory().newAccount();
+                MemoryAccount paths = resources.memory().newAccount()) {
+            tables.take(tableBytes);
+            walk(seriesFor(board, count), moves, board, resources, paths);
+        }
+    }
+
+    private static void walk(
+            List<GuidedWalks> series, long moves, Board board, Resources resources, MemoryAccount paths) {
         WalkFindings findings = series.getFirst().findings();
         long left = moves / series.size();
         long spare = SPARE_SLICES * left;
@@ -82,6 +97,9 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
             post(findings.newsFor(board, GAIN_BETWEEN_ROUNDS), board, resources);
             series.forEach(walks -> walks.postSightings(board));
             series.forEach(walks -> walks.aim(board));
+            paths.giveBack(paths.heldBytes());
+            paths.take(findings.heapBytes()
+                    + series.stream().mapToLong(GuidedWalks::heapBytesOfRecords).sum());
             if (findings.failureCount() > failures && spare >= round) {
                 spare -= round;
             } else {

@@ -1,15 +1,15 @@
 package org.reachline.walk;
 
-import java.util.SplittableRandom;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.reachline.decide.Board;
 import org.reachline.decide.Question;
@@ -79,7 +79,9 @@ final class WalkFindings {
 
     private void keep(int question, Failure failure) {
         if (!hasFailed(question)) {
-            failedByKind.computeIfAbsent(targets.kind(question), _ -> new ArrayList<>()).add(question);
+            failedByKind
+                    .computeIfAbsent(targets.kind(question), _ -> new ArrayList<>())
+                    .add(question);
             if (failure.habits() != null) {
                 failed.add(question);
             }
@@ -98,6 +100,10 @@ final class WalkFindings {
     /** A walk has met the goal of an {@code EF}, or the premise of a property. */
     void sight(int question) {
         sighted.set(question);
+    }
+
+    boolean knowsAnyFailure() {
+        return !failedByKind.isEmpty();
     }
 
     int failureCount() {
@@ -120,7 +126,9 @@ final class WalkFindings {
     }
 
     long heapBytes() {
-        return failed.stream().mapToLong(question -> failure(question).path().heapBytes()).sum();
+        return failed.stream()
+                .mapToLong(question -> failure(question).path().heapBytes())
+                .sum();
     }
 
     /**

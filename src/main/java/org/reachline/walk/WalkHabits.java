@@ -1,5 +1,6 @@
 package org.reachline.walk;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 
@@ -28,7 +29,12 @@ record WalkHabits(
     private static final float[] LATENESS = {0, 0.5f, 0.5f, 1};
     private static final float[] LATE = {1};
     private static final float[] WEIGHTS = {0.02f, 1, 1, 50};
+    private static final float[] FIRM_WEIGHTS = {1e-4f, 1e-2f, 1, 1e2f, 1e4f};
     private static final float[] NEGLECT = {0, 0, 0, 0, 0, 0, 0.5f, 1};
+
+    /** In some walks most operators, or all, act only when the line has come to rest. One who presses "stop" would keep its buffers empty. */
+    private static final float[][] NEGLECTS = {NEGLECT, {0, 1}, {1}};
+
     private static final float[] INSIDE = {0, 0.05f, 0.2f, 0.6f};
     private static final float[] FAULTS = {0, 0, 0.1f, 0.4f};
     private static final float[] SWITCHING = {0, 0.002f, 0.02f, 0.2f};
@@ -50,7 +56,7 @@ record WalkHabits(
         return new WalkHabits(
                 lateness,
                 several(count, WEIGHTS, random),
-                several(count, NEGLECT, random),
+                several(count, NEGLECTS[random.nextInt(NEGLECTS.length)], random),
                 one(INSIDE, random),
                 one(FAULTS, random),
                 one(SWITCHING, random),
@@ -87,6 +93,23 @@ record WalkHabits(
             newWeights[index] = fired.get(index) ? Math.max(weights[index], WEIGHTS[0]) : SHUNNED;
         }
         return new WalkHabits(newLateness, newWeights, neglect, 0, faults, switching, 0, false);
+    }
+
+    /** Returns these habits with some transitions at the other end of their windows. */
+    WalkHabits flipped(SplittableRandom random) {
+        float[] ends = lateness.clone();
+        int gap = 2 << random.nextInt(3);
+        for (int index = 0; index < ends.length; index++) {
+            ends[index] = random.nextInt(gap) == 0 ? 1 - ends[index] : ends[index];
+        }
+        return new WalkHabits(ends, weights, neglect, inside, faults, switching, racing, steady);
+    }
+
+    /** Returns habits that keep all transitions to the same end of their windows, and that order ties at random, but firmly. */
+    WalkHabits reordered(boolean late, SplittableRandom random) {
+        float[] ends = new float[weights.length];
+        Arrays.fill(ends, late ? 1 : 0);
+        return new WalkHabits(ends, several(weights.length, FIRM_WEIGHTS, random), neglect, 0, 0, 0, 0, false);
     }
 
     /** Returns habits that keep a walk in its configuration as long as it can step. */

@@ -1,22 +1,22 @@
 package org.reachline.walk;
 
-import org.reachline.model.Transition.Test;
-import org.reachline.model.TokenCondition;
-import java.util.ArrayList;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Put;
 import org.reachline.model.Transition.Take;
+import org.reachline.model.Transition.Test;
 import org.reachline.semantics.step.IndexedNet;
 
 /** One configuration with the tables that let a walk look only at what a step has touched. Nobody changes its arrays. */
@@ -45,6 +45,9 @@ final class WalkNet {
 
     /** For each transition, its index in {@link WalkHabits}. */
     final int[] habits;
+
+    /** Marks the transitions that must come before a timeout: another waits for longer at the place that they first take from. */
+    final boolean[] beatsTimeout;
 
     /** Marks the {@code anytime} transitions that look like an operator's: the line cannot empty their places by itself. */
     final boolean[] operators;
@@ -93,6 +96,14 @@ final class WalkNet {
         }
         takers = byPlace(transition -> transition.takes().stream().mapToInt(Take::place));
         testers = byPlace(transition -> transition.testedPlaces().distinct());
+        beatsTimeout = new boolean[habits.length];
+        for (int index = 0; index < habits.length; index++) {
+            Take first = takes[index].length == 0 ? null : takes[index][0];
+            beatsTimeout[index] = first != null
+                    && !indexed.anytime(index)
+                    && !first.hasDeadline()
+                    && indexed.stop(first.place()) > first.earliest();
+        }
         longestTimer = IntStream.range(0, indexed.placeCount())
                 .mapToLong(indexed::stop)
                 .max()

@@ -1,9 +1,9 @@
 package org.reachline.walk;
 
-import java.util.BitSet;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -16,7 +16,8 @@ public final class WalkSequels {
 
     public WalkSequels(Board board, WalkNets nets) {
         this.board = board;
-        walks = new GuidedWalks(nets, new WalkTargets(board), board.interpreter(), new BitSet(), new SplittableRandom(0));
+        walks = new GuidedWalks(
+                nets, new WalkTargets(board), board.interpreter(), new BitSet(), new SplittableRandom(0));
     }
 
     /** Takes edges from the initial state. */

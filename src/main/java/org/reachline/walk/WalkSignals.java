@@ -13,8 +13,6 @@ import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Transition;
-import org.reachline.model.Transition.Put;
-import org.reachline.model.Transition.Take;
 
 /**
  * Tells other listeners, once a walk has arrived, which formulas hold and what the last move has fired. A formula is evaluated

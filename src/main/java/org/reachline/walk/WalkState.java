@@ -1,13 +1,10 @@
 package org.reachline.walk;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.model.Transition.Put;
-import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.WaitRange;
 
 /**
@@ -28,6 +25,7 @@ public final class WalkState {
     private final int[] spareStep;
     private long now;
     private long longestWait;
+    private long entryTime;
 
     WalkState(WalkNets nets) {
         this.nets = nets;
@@ -110,6 +108,11 @@ public final class WalkState {
         return resetTimes;
     }
 
+    /** Returns the time of the last switch. That may have moved the reset times of clocks that had stopped. */
+    long entryTime() {
+        return entryTime;
+    }
+
     void setLongestWait(long wait) {
         longestWait = wait;
     }
@@ -139,6 +142,7 @@ public final class WalkState {
     /** Goes to the state after the first moves of another's path. */
     void jumpTo(WalkPath other, int moves) {
         now = 0;
+        entryTime = 0;
         path.clear();
         net = nets.get(nets.model().initial());
         declare(net, marking, resetTimes);
@@ -196,6 +200,7 @@ public final class WalkState {
         marking = nextMarking;
         resetTimes = nextResetTimes;
         net = target;
+        entryTime = now;
     }
 
     private void declare(WalkNet target, int[] tokens, long[] times) {

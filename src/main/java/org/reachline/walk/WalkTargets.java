@@ -1,15 +1,13 @@
 package org.reachline.walk;
 
-import java.util.TreeMap;
-import org.reachline.model.language.text.RequiredEvent;
-import org.reachline.model.ClaimScope;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.decide.Board;
@@ -17,8 +15,10 @@ import org.reachline.decide.ModelQuestions;
 import org.reachline.decide.Question;
 import org.reachline.decide.Ruling;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.model.language.text.RequiredEvent;
 import org.reachline.property.CtlCheck;
 
 /** Sorts the questions that walks can still help with by how a walk would answer them. Each is known by its number. Immutable. */
@@ -80,7 +80,9 @@ final class WalkTargets {
             numbered.add(question);
             open.set(number, board.isOpen(question));
             subjects.add(new Subject(
-                    configurationOf(question), nameOf(question), kinds.computeIfAbsent(nameOf(question), StationNames::kindOf)));
+                    configurationOf(question),
+                    nameOf(question),
+                    kinds.computeIfAbsent(nameOf(question), StationNames::kindOf)));
             if (board.ruling(question).orElse(null) instanceof Ruling.Failed failure) {
                 earlierFailures.put(
                         number, new WalkFindings.Failure(WalkPath.of(failure.moves()), failure.loop(), null));
@@ -119,7 +121,8 @@ final class WalkTargets {
         return switch (question) {
             case Question.InvariantHolds(int where, int index) ->
                 model.configurations().get(where).invariants().get(index).name();
-            case Question.PropertyHolds(int index) -> questions.properties().get(index).name();
+            case Question.PropertyHolds(int index) ->
+                questions.properties().get(index).name();
             case Question.NoLostEvent(RequiredEvent event) -> event.input();
             default -> question.getClass().getSimpleName();
         };

@@ -1,9 +1,9 @@
 package org.reachline.walk;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Switch;

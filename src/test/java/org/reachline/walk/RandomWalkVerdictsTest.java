@@ -50,7 +50,7 @@ class RandomWalkVerdictsTest {
                 .map(claim -> new Property("p", claim, Location.NONE))
                 .toList();
         Board board = new Board(new ModelQuestions(new ParsedModel(task.model(), properties)));
-        new WalkDecider(seed, 1_000, 10_000).decide(board, Resources.of(1, 1 << 20));
+        new WalkDecider(seed, 1_000, 10_000).decide(board, Resources.of(1, 1 << 28));
 
         List<Verdict> verdicts = PlainVerdicts.of(task);
         for (int index = 0; index < verdicts.size(); index++) {

@@ -322,7 +322,7 @@ class WalkDeciderTest {
                 .filter(board.questions()::isRequired)
                 .forEach(question -> board.pass(question, new Ruling.Passed("")));
 
-        WalkDecider.LONGER.decide(board, Resources.of(1, 1 << 20));
+        WalkDecider.LONGER.decide(board, Resources.of(1, 1 << 28));
 
         assertThat(waits.stream().map(wait -> board.largestSeen(wait).orElse(0)))
                 .containsExactlyElementsOf(LongStream.rangeClosed(1, 12)
@@ -375,7 +375,7 @@ class WalkDeciderTest {
 
     private static Board walk(String text, WalkDecider decider, int cores) {
         Board board = new Board(new ModelQuestions(ModelReader.parse(Models.sources(text))));
-        decider.decide(board, Resources.of(cores, 1 << 20));
+        decider.decide(board, Resources.of(cores, 1 << 28));
         return board;
     }
 

@@ -2,8 +2,8 @@ package org.reachline.walk;
 
 import org.jspecify.annotations.Nullable;
 
-/** The longest or the shortest wait that walks have met, with the walk that later ones can vary to beat it. Not thread-safe. */
-final class WaitRecord {
+/** The longest or the shortest wait, or some other extreme, that walks have met, with the walk that later ones can vary to beat it. Not thread-safe. */
+final class WalkRecord {
     private final boolean longest;
     private boolean exists;
     private long time;
@@ -26,7 +26,7 @@ final class WaitRecord {
         }
     }
 
-    WaitRecord(boolean longest) {
+    WalkRecord(boolean longest) {
         this.longest = longest;
     }
 
@@ -43,15 +43,38 @@ final class WaitRecord {
         return run;
     }
 
-    /** An equal time takes the record too, unless after more moves. So a climb can cross a plateau, and gets cheaper. */
-    void offer(long offered, int began, int depth) {
-        if (!exists || (offered == time ? depth <= to : offered > time == longest)) {
+    /** An equal time takes the record too, unless after more moves. So a climb can cross a plateau, and gets cheaper. Returns whether the record is beaten. */
+    boolean offer(long offered, int began, int depth) {
+        boolean beaten = isBeatenBy(offered);
+        if (beaten || (offered == time && depth <= to)) {
             exists = true;
             fresh = true;
             time = offered;
             from = began;
             to = depth;
         }
+        return beaten;
+    }
+
+    /** Takes over another record between two walks, if that is better. Returns whether it was. */
+    boolean learnFrom(WalkRecord other) {
+        boolean better = other.exists && isBeatenBy(other.time);
+        if (better) {
+            exists = true;
+            time = other.time;
+            from = other.from;
+            to = other.to;
+            run = other.run;
+        }
+        return better;
+    }
+
+    private boolean isBeatenBy(long offered) {
+        return !exists || (longest ? offered > time : offered < time);
+    }
+
+    long heapBytes() {
+        return run == null ? 0 : run.path().heapBytes();
     }
 
     /** Keeps the walk that has just ended, if it has set the record. */

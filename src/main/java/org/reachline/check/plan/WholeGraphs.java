@@ -29,6 +29,7 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.PartStore;
 import org.reachline.states.symbolic.ClockSetKind;
+import org.reachline.states.symbolic.ScanCycle;
 
 /**
  * Publishes and finds the manifests of whole graphs. That of a task serves every task with the same {@link TaskDynamics}. That of a model
@@ -36,7 +37,6 @@ import org.reachline.states.symbolic.ClockSetKind;
  */
 public final class WholeGraphs implements GraphShelf {
     private static final byte[] OF_TASK = "task ".getBytes(US_ASCII);
-    private static final byte[] OF_ZONES = "zones ".getBytes(US_ASCII);
     private static final byte[] OF_MODEL = "model ".getBytes(US_ASCII);
 
     private final PartStore store;
@@ -69,11 +69,16 @@ public final class WholeGraphs implements GraphShelf {
         TaskDynamics dynamics = dynamicsOf(task);
         Nets nets = new Nets(task);
         if (ClockSetKind.suiting(nets) == ClockSetKind.ZONES) {
-            return of(OF_ZONES, dynamics).or(() -> of(OF_TASK, dynamics));
+            return of(zonesOf(nets), dynamics).or(() -> of(OF_TASK, dynamics));
         }
         // A search of diagrams may have turned to zones.
         return of(OF_TASK, dynamics)
-                .or(() -> ClockSetKind.mayGainByZones(nets) ? of(OF_ZONES, dynamics) : Optional.empty());
+                .or(() -> ClockSetKind.mayGainByZones(nets) ? of(zonesOf(nets), dynamics) : Optional.empty());
+    }
+
+    /** Zones are spelled in terms of their scan cycle's period. */
+    private static byte[] zonesOf(Nets nets) {
+        return ("zones " + ScanCycle.of(nets).period() + " ").getBytes(US_ASCII);
     }
 
     private Optional<GraphManifest> of(byte[] kind, TaskDynamics dynamics) {
@@ -142,7 +147,7 @@ public final class WholeGraphs implements GraphShelf {
     void keep(Task task, GraphManifest manifest) {
         TaskDynamics dynamics = dynamicsOf(task);
         store.putManifest(
-                Bytes.concat(manifest.ofZones() ? OF_ZONES : OF_TASK, dynamics.bytes()),
+                Bytes.concat(manifest.ofZones() ? zonesOf(new Nets(task)) : OF_TASK, dynamics.bytes()),
                 canonical(manifest, dynamics.numbering()));
     }
 

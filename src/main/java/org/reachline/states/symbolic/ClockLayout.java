@@ -1,5 +1,6 @@
 package org.reachline.states.symbolic;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.Interval;
@@ -38,6 +39,11 @@ public final class ClockLayout {
 
     int levelCount() {
         return levelStops.length - 1;
+    }
+
+    /** Returns each level at its own index. */
+    int[] ownLevels() {
+        return IntStream.range(0, levelStops.length).toArray();
     }
 
     /** Returns the clocks of the member that has these values on its levels. */

@@ -22,15 +22,15 @@ public enum ClockSetKind {
     private static final long WIDE_MEDIAN_WINDOW = 50;
     private static final long WIDE_WINDOW = 500;
 
-    /** A shorter {@link ExactLoop} cuts the zones into so many that diagrams are faster. */
-    private static final long LEAST_EXACT_PERIOD = 25;
+    /** A shorter {@link ExactLoop} cuts the zones into so many that diagrams are faster, unless it is a {@link ScanCycle}. */
+    static final long LEAST_EXACT_PERIOD = 25;
 
     /** Returns the exact kind that is likely to be faster for a task. */
     public static ClockSetKind suiting(Nets nets) {
         return hasLongTimers(nets)
-                        && ExactLoop.shortestOf(nets)
+                        && (ScanCycle.of(nets).period() > 0 || ExactLoop.shortestOf(nets)
                                 .filter(loop -> loop.period() < LEAST_EXACT_PERIOD)
-                                .isEmpty()
+                                .isEmpty())
                 ? ZONES
                 : DIAGRAMS;
     }

@@ -35,7 +35,7 @@ public record ExactLoop(String place, long period) {
     }
 
     static List<ExactLoop> loopsOf(IndexedNet net) {
-        return FreeLoop.allOf(net, transition -> FreeLoop.isExact(net, transition)).stream()
+        return FreeLoop.exactOf(net).stream()
                 .map(loop -> {
                     int place =
                             FreeLoop.takeOf(net, loop.transitions().getFirst()).place();

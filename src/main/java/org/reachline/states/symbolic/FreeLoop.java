@@ -64,6 +64,16 @@ record FreeLoop(List<Integer> transitions, long period) {
         return loops.stream().filter(loop -> loop.period > 0).toList();
     }
 
+    /** Returns the loops whose transitions all fire at one exact time. */
+    static List<FreeLoop> exactOf(IndexedNet net) {
+        return allOf(net, transition -> isExact(net, transition));
+    }
+
+    /** Returns the places that its token passes, in the order of its transitions. */
+    int[] places(IndexedNet net) {
+        return transitions.stream().mapToInt(index -> takeOf(net, index).place()).toArray();
+    }
+
     private static FreeLoop of(IndexedNet net, List<Integer> cycle) {
         int slowest = Collections.max(
                 cycle, Comparator.comparingLong(index -> takeOf(net, index).earliest()));
@@ -71,6 +81,10 @@ record FreeLoop(List<Integer> transitions, long period) {
         return new FreeLoop(
                 List.copyOf(cycle),
                 cycle.stream().mapToLong(index -> takeOf(net, index).earliest()).sum());
+    }
+
+    static long longestTimerOf(IndexedNet net) {
+        return IntStream.range(0, net.placeCount()).mapToLong(net::stop).max().orElse(0);
     }
 
     /** Returns the one arc that a transition of a loop takes from. */

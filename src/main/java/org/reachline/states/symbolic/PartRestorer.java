@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.step.IndexedNet;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.part.PartMarkings;
 import org.reachline.states.part.PlacedPart;
 import org.reachline.states.symbolic.marking.Fields;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.symbolic.marking.MarkingField;
-import org.reachline.states.zones.ZoneStore;
 
 /** Gives the states of a part as the packed markings and interned sets of a {@link SetGraph}. Use once, and with no collection meanwhile. */
 public final class PartRestorer {
@@ -105,9 +105,9 @@ public final class PartRestorer {
         if (loader != null) {
             return loader.load(set, stops, orderedLevels, orderedLevels);
         }
-        ZoneStore store = (ZoneStore) sets.store();
-        int zones = store.intern(store.read(
-                sets.layouts().of(stops, orderedLevels).id,
+        ClockSets store = sets.store();
+        int zones = store.intern(((ZoneKind) sets.kind).read(
+                sets.layouts().of(stops, orderedLevels),
                 placed.part().zones().get(set).zones()));
         store.tidy();
         return zones;

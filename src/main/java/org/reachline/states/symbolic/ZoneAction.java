@@ -16,20 +16,20 @@ final class ZoneAction {
     /** For each clock of the target, the row of the moments that it goes on from, which is 0 if it starts anew. */
     final int[] rowOfClock;
 
-    final RowMap image;
+    final LayoutMap image;
 
     /** The moments that give edges. A wait gives no further one once all clocks have stopped, or for a switch all that it keeps. */
     final ZoneCounts.Choice edges;
 
     /** Takes zones into a layout: each of its levels gets some row, which is then stopped. */
-    record RowMap(ClockLayout layout, int[] rows) {
+    record LayoutMap(ClockLayout layout, int[] rows) {
         /** Returns the map that gives each clock of a layout its row. The clocks of a level have the same. */
-        static RowMap of(ClockLayout layout, int[] rowOfClock) {
+        static LayoutMap of(ClockLayout layout, int[] rowOfClock) {
             int[] rows = new int[layout.levelCount() + 1];
             for (int clock = 0; clock < rowOfClock.length; clock++) {
                 rows[layout.levels[clock]] = rowOfClock[clock];
             }
-            return new RowMap(layout, rows);
+            return new LayoutMap(layout, rows);
         }
     }
 
@@ -40,7 +40,7 @@ final class ZoneAction {
         rowOfClock = Arrays.stream(target.sources())
                 .map(level -> level == ClockAction.RESET ? 0 : timing.rowOf(level))
                 .toArray();
-        image = RowMap.of(
+        image = LayoutMap.of(
                 layouts.sharing(
                         target.stops(), Arrays.stream(rowOfClock).asLongStream().toArray()),
                 rowOfClock);

@@ -3,10 +3,8 @@ package org.reachline.states.symbolic;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
 
-import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -15,12 +13,13 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
-import org.reachline.states.zones.Matrices;
+import org.reachline.states.symbolic.ZoneAction.LayoutMap;
 import org.reachline.states.zones.RowBounds;
-import org.reachline.states.zones.Stopping;
+import org.reachline.states.zones.RowMap;
 import org.reachline.states.zones.Waiting;
 import org.reachline.states.zones.Zone;
 import org.reachline.states.zones.ZoneCounts;
+import org.reachline.states.zones.ZoneForm;
 import org.reachline.states.zones.ZoneSet;
 import org.reachline.states.zones.ZoneStore;
 import org.reachline.states.zones.ZoneUnion;
@@ -31,6 +30,8 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     private static final long BYTES_PER_FIT = 128;
 
     final ZoneStore store;
+    final ZoneForm form;
+    final ScanCycle scan;
     final ClockLayouts layouts;
     final ClockEffects<ZoneTiming, ZoneAction> actions;
     private final MemoryAccount memory;
@@ -38,31 +39,41 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     private final Instances<ZoneAction> sharedActions;
 
     /** By a layout and another, the way from the first into the coarsest that can hold both. */
-    private final Long2ObjectOpenHashMap<ZoneAction.RowMap> fits = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<LayoutMap> fits = new Long2ObjectOpenHashMap<>();
 
-    private final Waiting waiting = new Waiting();
-    private final Waiting waitingOn = new Waiting();
-    private final Stopping stopping = new Stopping();
+    /** Lets time pass on what the first form gives. */
+    private final ZoneForm secondForm;
+
     private final Zone zone = new Zone();
-    private final Zone mapped = new Zone();
-    private final ZoneUnion result = new ZoneUnion();
+    private final Zone later = new Zone();
+    private final ZoneUnion result;
     private final Consumer<Zone> addToResult;
 
     /** Zones that did not merge in one layout hardly do in a finer one. */
     private final Consumer<Zone> addFitted;
 
-    private final Waiting.Receiver listMoments = (_, moments, _) -> result.append(moments.store());
+    private final Waiting.Receiver listMoments;
 
     ZoneKind(Setting setting) {
+        this(setting, ScanCycle.of(setting.codec().nets()));
+    }
+
+    ZoneKind(Setting setting, ScanCycle scan) {
         this(
                 setting,
-                new ZoneStore(setting.memory()),
+                scan,
+                new ZoneStore(ZoneForm.of(scan.period()), setting.memory()),
                 new Instances<>(setting.memory()),
                 new Instances<>(setting.memory()));
     }
 
-    private ZoneKind(Setting setting, ZoneStore store, Instances<ZoneTiming> timings, Instances<ZoneAction> actions) {
+    private ZoneKind(Setting setting, ScanCycle scan, ZoneStore store, Instances<ZoneTiming> timings, Instances<ZoneAction> actions) {
         this.store = store;
+        this.scan = scan;
+        form = ZoneForm.of(scan.period());
+        secondForm = form.another();
+        result = form.newUnion();
+        listMoments = (_, moments, _) -> result.append(moments.store());
         layouts = setting.layouts();
         memory = setting.memory();
         sharedTimings = timings;
@@ -79,7 +90,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
 
     @Override
     public SetKind newSibling(Setting setting) {
-        return new ZoneKind(setting, store.newSibling(setting.memory()), sharedTimings, sharedActions);
+        return new ZoneKind(setting, scan, store.newSibling(setting.memory()), sharedTimings, sharedActions);
     }
 
     @Override
@@ -90,12 +101,25 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     @Override
     public int single(long[] stops, long[] clocks) {
         ClockLayout layout = layouts.sharing(stops, clocks);
-        zone.clear(layout.levelCount() + 1);
+        zone.clear(form.sizeOf(layout.levelCount() + 1));
         for (int clock = 0; clock < clocks.length; clock++) {
-            zone.assign(layout.levels[clock], clocks[clock], clocks[clock]);
+            form.assign(zone, layout.levels[clock], clocks[clock]);
         }
-        result.clear(zone.size()).append(zone.store());
+        result.clear(zone.size());
+        form.forEachImage(zone, mapInto(layout, layout.ownLevels()), addFitted);
         return store.make(layout.id, null, result);
+    }
+
+    /** Returns a set that another graph of the task has spelled out. That may have had its clocks in another order, and so another phase. */
+    int read(ClockLayout layout, byte[] spelled) {
+        int set = store.read(layout.id, spelled);
+        return form.period() == 0
+                ? set
+                : map(store.get(set), RowBounds.NONE, new LayoutMap(layout, layout.ownLevels()), addFitted);
+    }
+
+    RowMap mapInto(ClockLayout layout, int[] rows) {
+        return new RowMap(rows, layout.levelStops, scan.phaseOf(layout));
     }
 
     @Override
@@ -105,10 +129,10 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         if (own == theirs) {
             return set;
         }
-        ZoneAction.RowMap map = fits.get(ClockSets.pair(own, theirs));
+        LayoutMap map = fits.get(ClockSets.pair(own, theirs));
         if (map == null) {
             memory.take(BYTES_PER_FIT);
-            map = ZoneAction.RowMap.of(
+            map = LayoutMap.of(
                     layouts.refinement(layouts.get(own), layouts.get(theirs)), layouts.get(own).levels);
             fits.put(ClockSets.pair(own, theirs), map);
         }
@@ -116,16 +140,17 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     }
 
     /** Returns what a map makes of the points of some zones that lie in a guard. */
-    private int map(ZoneSet from, RowBounds guard, ZoneAction.RowMap map, Consumer<Zone> add) {
+    private int map(ZoneSet from, RowBounds guard, LayoutMap map, Consumer<Zone> add) {
         long before = result.comparisons();
-        int rows = map.rows().length;
+        int rows = form.sizeOf(map.rows().length);
+        RowMap into = mapInto(map.layout(), map.rows());
+        Consumer<Zone> addImage = open -> form.forEachImage(open, into, add);
         result.clear(rows);
         for (long[] stored : from.zones()) {
             if (guard.count() == 0) {
-                stopping.forEachStopped(
-                        mapped.project(stored, from.rows, map.rows(), rows), map.layout().levelStops, add);
-            } else if (guard.mayMeet(stored, from.rows) && guard.restrict(zone.load(stored, from.rows))) {
-                stopping.forEachStopped(mapped.project(zone, map.rows(), rows), map.layout().levelStops, add);
+                form.forEachImage(stored, from.rows, into, add);
+            } else if (form.mayMeet(stored, from.rows, guard)) {
+                form.forEachWithin(zone.load(stored, from.rows), guard, addImage);
             }
         }
         store.addWork(result.comparisons() - before + (long) from.count * rows);
@@ -168,27 +193,41 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         int set = from.sets[source];
         ZoneAction action = actions.action(store.labelOf(set), from.shapes[source], effect);
         if (action.timing.waits && from.moments[source] == EMPTY) {
-            from.moments[source] = moments(set, action.timing, action.timing.momentRows);
+            from.moments[source] = moments(set, action.timing);
         }
         ZoneSet moments = store.get(action.timing.waits ? from.moments[source] : set);
         if (!action.tests) {
             return map(moments, action.guard, action.image, addToResult);
         }
         store.addWork(moments.count);
-        for (long[] stored : moments.zones()) {
-            if (action.guard.mayMeet(stored, moments.rows) && action.guard.restrict(zone.load(stored, moments.rows))) {
-                return UNIT;
-            }
-        }
-        return EMPTY;
+        return anyWithin(moments, action.guard) ? UNIT : EMPTY;
     }
 
-    /** Returns all the moments that a set passes, with so many rows, none of which is stopped. */
-    int moments(int set, ZoneTiming timing, int rows) {
+    /** Returns the states that a step with an effect leads to from a set. */
+    int image(int set, TimingShape shape, int effect) {
+        ZoneAction action = actions.action(store.labelOf(set), shape, effect);
+        int moments = action.timing.waits ? moments(set, action.timing) : set;
+        return map(store.get(moments), action.guard, action.image, addToResult);
+    }
+
+    private boolean anyWithin(ZoneSet set, RowBounds bounds) {
+        boolean[] found = {false};
+        long[][] zones = set.zones();
+        for (int index = 0; index < zones.length && !found[0]; index++) {
+            if (form.mayMeet(zones[index], set.rows, bounds)) {
+                form.forEachWithin(zone.load(zones[index], set.rows), bounds, _ -> found[0] = true);
+            }
+        }
+        return found[0];
+    }
+
+    /** Returns all the moments that a set passes. None of their rows is stopped. */
+    private int moments(int set, ZoneTiming timing) {
         ZoneSet states = store.get(set);
+        int rows = form.sizeOf(timing.momentRows);
         result.clear(rows);
         for (long[] stored : states.zones()) {
-            waiting.forEachPart(zone.loadWithZeros(stored, states.rows, rows), timing.due, listMoments);
+            form.forEachPart(zone.loadWithZeros(stored, states.rows, rows), timing.due, listMoments);
         }
         store.addWork((long) result.count() * rows);
         return store.make(states.label, null, result);
@@ -215,12 +254,12 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         Waiting.Receiver afterRest =
                 (_, _, steps) -> found[0] |= wanted == Rest.ANY || steps == (wanted == Rest.WITH_STEP);
         for (int index = 0; index < states.count && !found[0]; index++) {
-            waiting.forEachPart(
-                    zone.loadWithZeros(states.zones()[index], states.rows, timing.momentRows),
+            form.forEachPart(
+                    zone.loadWithZeros(states.zones()[index], states.rows, form.sizeOf(timing.momentRows)),
                     timing.due,
                     (part, _, ends) -> {
                         if (!ends) {
-                            waitingOn.forEachPart(part, timing.possible, afterRest);
+                            secondForm.forEachPart(later.load(part), timing.possible, afterRest);
                         }
                     });
         }
@@ -234,7 +273,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         long[] member = new long[layout.levelCount()];
         int left = set;
         for (int row = 1; row <= member.length; row++) {
-            Interval range = rangeOf(store.get(left), row);
+            Interval range = store.rangeOf(left, row);
             long low = range.low();
             for (long high = range.high(), middle = high; low < high; middle = (low + high + 1) / 2) {
                 int upper = store.restrict(left, RowBounds.NONE.and(row, middle, high));
@@ -250,32 +289,24 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         return layout.clocksOf(member);
     }
 
-    /** Returns the least and the greatest value of a row. */
-    static Interval rangeOf(ZoneSet set, int row) {
-        long low = Long.MAX_VALUE;
-        long high = Long.MIN_VALUE;
-        for (long[] stored : set.zones()) {
-            low = Math.min(low, -stored[row]);
-            high = Math.max(high, stored[row * set.rows]);
-        }
-        return new Interval(low, high);
-    }
-
     @Override
     public boolean contains(int set, long[] clocks) {
         ZoneSet states = store.get(set);
-        long[] member = new long[states.rows - 1];
+        long[] member = new long[form.rowsOf(states.rows) - 1];
         if (!layouts.get(states.label).findMember(clocks, member)) {
             return false;
         }
-        long[] point = Longs.concat(new long[1], member);
-        return Arrays.stream(states.zones()).anyMatch(stored -> Matrices.hasPoint(stored, point, states.rows));
+        RowBounds point = RowBounds.NONE;
+        for (int level = 1; level <= member.length; level++) {
+            point = point.and(level, member[level - 1], member[level - 1]);
+        }
+        return anyWithin(states, point);
     }
 
     @Override
     public int restrict(int set, Box box) {
         RowBounds bounds = RowBounds.NONE;
-        for (int level = 1; level < store.get(set).rows; level++) {
+        for (int level = 1; level < form.rowsOf(store.get(set).rows); level++) {
             bounds = ZoneTiming.narrow(bounds, level, box.side(level - 1));
         }
         return store.restrict(set, bounds);

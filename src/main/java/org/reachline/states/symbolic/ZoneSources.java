@@ -9,9 +9,11 @@ import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.WaitEffect;
 import org.reachline.states.symbolic.MovePreimages.Delay;
 import org.reachline.states.zones.RowBounds;
-import org.reachline.states.zones.Stopping;
+import org.reachline.states.zones.RowMap;
+import org.reachline.states.zones.TargetBounds;
 import org.reachline.states.zones.Waiting;
 import org.reachline.states.zones.Zone;
+import org.reachline.states.zones.ZoneForm;
 import org.reachline.states.zones.ZoneSet;
 import org.reachline.states.zones.ZoneStore;
 import org.reachline.states.zones.ZoneUnion;
@@ -27,15 +29,18 @@ final class ZoneSources implements SourceFinder {
 
     private final ZoneKind kind;
     private final ZoneStore store;
-    private final Waiting waiting = new Waiting();
-    private final Stopping stopping = new Stopping();
-    private final TargetBounds targetBounds = new TargetBounds(this::addStarts);
+    private final ZoneForm form;
+    private final TargetBounds targetBounds;
     private final Zone zone = new Zone();
     private final Zone starts = new Zone();
-    private final ZoneUnion found = new ZoneUnion();
+    private final ZoneUnion found;
+    private final Consumer<Zone> addFound;
 
-    /** The rows of the moments that make up the states in which their waits began. */
-    private int[] startRows = {};
+    /** The row of the wait in the moments at hand. */
+    private int waitRow;
+
+    /** The times that the states at hand may have. */
+    private RowBounds times = RowBounds.NONE;
 
     /** Chooses among the moments of one part of a zone. See {@link Waiting.Receiver}. */
     @FunctionalInterface
@@ -46,6 +51,10 @@ final class ZoneSources implements SourceFinder {
     ZoneSources(ZoneKind kind) {
         this.kind = kind;
         store = kind.store;
+        form = kind.form.another();
+        targetBounds = new TargetBounds(form, this::addStarts);
+        found = form.newUnion();
+        addFound = states -> found.add(states, Merging.COVER);
     }
 
     @Override
@@ -57,17 +66,31 @@ final class ZoneSources implements SourceFinder {
                     : moving(set, shape, action, delay, null, this::addStarts);
         }
         ZoneSet wanted = store.get(targets);
-        targetBounds.aim(wanted, kind.layouts.get(wanted.label), action);
+        targetBounds.aim(wanted, mapInto(wanted, action));
         return moving(set, shape, action, delay, wanted.timed, targetBounds::impose);
+    }
+
+    /** Every successor of the action's moments fits the layout of its target's sets, so one clock stands for each level. */
+    private RowMap mapInto(ZoneSet targets, ZoneAction action) {
+        ClockLayout layout = kind.layouts.get(targets.label);
+        int[] rows = new int[form.rowsOf(targets.rows)];
+        for (int clock = 0; clock < layout.levels.length; clock++) {
+            int level = layout.levels[clock];
+            if (level != ClockLayout.ZERO && layout.stops[clock] == layout.levelStops[level]) {
+                rows[level] = action.rowOfClock[clock];
+            }
+        }
+        if (targets.timed != null) {
+            rows[rows.length - 1] = action.timing.waitRow + 1;
+        }
+        return kind.mapInto(layout, rows);
     }
 
     @Override
     public int timedSources(int set, TimingShape shape, int effect, long time, WaitEffect waits) {
         return moving(set, shape, kind.actions.action(store.labelOf(set), shape, effect), Delay.ANY, waits, moments -> {
-            int last = moments.size() - 1;
-            if (waits == WaitEffect.ADDS ? moments.atLeast(last, -time) : moments.atMost(last, time)) {
-                addStarts(moments);
-            }
+            boolean adds = waits == WaitEffect.ADDS;
+            form.forEachBounded(moments, adds ? 0 : waitRow + 1, adds ? waitRow + 1 : 0, time, this::addStarts);
         });
     }
 
@@ -80,18 +103,17 @@ final class ZoneSources implements SourceFinder {
             @Nullable WaitEffect timed,
             Consumer<Zone> receiver) {
         ZoneTiming timing = kind.actions.timing(store.labelOf(set), shape);
-        return select(set, timing, timed, (moments, ends) -> {
-            if (!action.guard.restrict(moments)
-                    || (delay == Delay.NONE && !moments.atMost(timing.waitRow, 0))
-                    || (delay == Delay.POSITIVE && !moments.atLeast(timing.waitRow, 1))) {
-                return;
-            }
-            if (ends || (timed == null && delay != Delay.POSITIVE)) {
-                receiver.accept(moments);
-            } else {
-                stopping.forEachRunning(moments, timing.stops, receiver);
-            }
-        });
+        RowBounds guard =
+                switch (delay) {
+                    case ANY -> action.guard;
+                    case NONE -> action.guard.and(timing.waitRow, 0, 0);
+                    case POSITIVE -> action.guard.and(timing.waitRow, 1, RowBounds.OPEN);
+                };
+        Consumer<Zone> endless = timed == null && delay != Delay.POSITIVE
+                ? receiver
+                : open -> form.forEachRunning(open, timing.stops, receiver);
+        return select(
+                set, timing, timed, (moments, ends) -> form.forEachWithin(moments, guard, ends ? receiver : endless));
     }
 
     @Override
@@ -108,70 +130,70 @@ final class ZoneSources implements SourceFinder {
         ZoneTiming timing = kind.actions.timing(store.labelOf(set), shape);
         return !timing.waits
                 ? EMPTY
-                : select(set, timing, null, (moments, _) -> {
-                    if (moments.atLeast(timing.waitRow, 1)) {
-                        addStarts(moments);
-                    }
-                });
+                : select(set, timing, null, (moments, _) -> form.forEachBounded(moments, 0, waitRow, -1, this::addStarts));
     }
 
     /** Returns the starts that a choice adds. If they are all of the set, it is that very set. */
     private int select(int set, ZoneTiming timing, @Nullable WaitEffect timed, Choice choice) {
         ZoneSet states = store.get(set);
         int rows = states.rows;
-        begin(rows, timed != null);
-        long before = found.comparisons() + targetBounds.work;
+        long longest = timed == WaitEffect.ADDS ? INFINITY : LONGEST_TIME;
+        begin(states, timed, longest);
+        int sizeWithWait = form.sizeOf(form.rowsOf(found.rows()) + 1);
+        long before = found.comparisons() + targetBounds.work();
         Waiting.Receiver receiver = (_, moments, ends) -> choice.accept(moments, ends);
         for (long[] stored : states.zones()) {
-            zone.loadWithZeros(stored, rows, found.rows() + 1);
+            zone.loadWithZeros(stored, rows, sizeWithWait);
             if (timed != null) {
-                assignTime(rows + 1, timed == WaitEffect.ADDS ? INFINITY : LONGEST_TIME, timed);
+                assignTime(states, waitRow + 1, longest, timed);
             }
-            waiting.forEachPart(zone, timing.due, receiver);
+            form.forEachPart(zone, timing.due, receiver);
         }
         boolean all = timed == null && found.count() > 0;
         for (int index = 0; all && index < states.count; index++) {
             all = found.covers(states.zones()[index]);
         }
 
-        store.addWork(found.comparisons() + targetBounds.work - before + 2L * states.count * rows);
+        store.addWork(found.comparisons() + targetBounds.work() - before + 2L * states.count * rows);
         int selected = all ? set : store.make(states.label, timed, found);
         if (timed == WaitEffect.ADDS
                 && selected != EMPTY
-                && -ZoneKind.rangeOf(store.get(selected), rows).low() > LONGEST_TIME) {
+                && -store.rangeOf(selected, waitRow).low() > LONGEST_TIME) {
             store.noteCutTime();
         }
         return selected;
     }
 
-    private void begin(int rows, boolean timed) {
-        found.clear(timed ? rows + 1 : rows);
-        if (startRows.length <= rows) {
-            startRows = new int[rows + 1];
-        }
-        for (int row = 1; row < rows; row++) {
-            startRows[row] = row;
-        }
-        startRows[0] = rows;
-        startRows[rows] = rows + 1;
+    /** Begins to collect some of a set's states. If they are timed, their time has the row that the wait has in their moments. */
+    private void begin(ZoneSet states, @Nullable WaitEffect timed, long longest) {
+        waitRow = form.rowsOf(states.rows);
+        found.clear(timed == null ? states.rows : form.sizeOf(waitRow + 1));
+        times = timed == null
+                ? RowBounds.NONE
+                : timed == WaitEffect.ADDS
+                        ? RowBounds.NONE.and(waitRow, -longest, 0)
+                        : RowBounds.NONE.and(waitRow, 0, longest);
     }
 
-    private void assignTime(int row, long longest, WaitEffect waits) {
-        zone.assign(row, waits == WaitEffect.ADDS ? -longest : 0, waits == WaitEffect.ADDS ? 0 : longest);
+    private void assignTime(ZoneSet states, int row, long longest, WaitEffect waits) {
+        boolean adds = waits == WaitEffect.ADDS;
+        form.assignAtLeast(
+                zone, row, adds ? -longest : 0, adds ? 0 : longest, kind.scan.phaseOf(kind.layouts.get(states.label)));
     }
 
     private void addStarts(Zone moments) {
-        found.add(starts.project(moments, startRows, found.rows()), Merging.COVER);
+        form.loadStarts(starts, moments, waitRow);
+        form.forEachWithin(starts, times, addFound);
     }
 
     @Override
     public int withTime(int set, long time, WaitEffect waits) {
         ZoneSet states = store.get(set);
-        found.clear(states.rows + 1);
+        begin(states, waits, time);
         for (long[] stored : states.zones()) {
-            zone.loadWithZeros(stored, states.rows, states.rows + 1);
-            assignTime(states.rows, time, waits);
-            found.append(zone.store());
+            zone.loadWithZeros(stored, states.rows, found.rows());
+            assignTime(states, waitRow, time, waits);
+            form.forEachWithin(zone, times, timed -> found.append(timed.store()));
         }
         return store.make(states.label, waits, found);
     }
@@ -189,12 +211,12 @@ final class ZoneSources implements SourceFinder {
     @Override
     public long longestTime(int set) {
         ZoneSet timed = store.get(set);
-        Interval range = ZoneKind.rangeOf(timed, timed.rows - 1);
+        Interval range = store.rangeOf(set, form.rowsOf(timed.rows) - 1);
         return Math.min(LONGEST_TIME, timed.timed == WaitEffect.ADDS ? -range.low() : range.high());
     }
 
     @Override
     public int capped(int set, long time) {
-        return store.restrict(set, RowBounds.NONE.and(store.get(set).rows - 1, -time, 0));
+        return store.restrict(set, RowBounds.NONE.and(form.rowsOf(store.get(set).rows) - 1, -time, 0));
     }
 }

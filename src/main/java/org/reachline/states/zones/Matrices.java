@@ -52,20 +52,6 @@ public final class Matrices {
         return true;
     }
 
-    /** The point has a value for each row. Adding the same to all of them makes no difference. */
-    public static boolean hasPoint(long[] matrix, long[] point, int rows) {
-        for (int i = 0; i < rows; i++) {
-            long signs = 0;
-            for (int j = 0; j < rows; j++) {
-                signs |= matrix[i * rows + j] - point[i] + point[j];
-            }
-            if (signs < 0) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** Whether a zone lies in one of the first few of some others. The last are tried first. */
     @SuppressWarnings("ReferenceEquality") // Sets share most of their zones.
     static boolean isWithinAny(long[] inner, long[][] outers, int count, int rows) {

@@ -43,26 +43,6 @@ public final class RowBounds {
         return IntStream.range(0, rows.length).anyMatch(index -> lows[index] > highs[index]);
     }
 
-    /** Is false only if no point of a stored zone with so many rows lies within it. */
-    public boolean mayMeet(long[] matrix, int matrixRows) {
-        for (int index = 0; index < rows.length; index++) {
-            if (matrix[rows[index] * matrixRows] < lows[index] || -matrix[rows[index]] > highs[index]) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Keeps the points of a zone that lie within it. If there are none it returns false, and the zone must be loaded anew. */
-    public boolean restrict(Zone zone) {
-        for (int index = 0; index < rows.length; index++) {
-            if (!zone.atLeast(rows[index], lows[index]) || !zone.atMost(rows[index], highs[index])) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     @Override
     public boolean equals(Object other) {
         return other instanceof RowBounds that

@@ -22,6 +22,13 @@ final class Subtraction {
     private int top;
     private long cutsLeft;
 
+    /** Whether the zones are {@link ProductForm products}, whose pieces must be products too. */
+    private final boolean ofProducts;
+
+    Subtraction(boolean ofProducts) {
+        this.ofProducts = ofProducts;
+    }
+
     /** Takes these as the others. */
     void load(ZoneList others) {
         top = 0;
@@ -126,12 +133,26 @@ final class Subtraction {
         return deepest;
     }
 
+    private static int deepestSideOfProduct(long[] other, long[] cells, int rows) {
+        int deepest = 0;
+        for (int i = 0; i < rows; i++) {
+            for (int j = 0, cell = i * rows; j < rows; j++, cell++) {
+                if (cells[cell] - other[cell] > cells[deepest] - other[deepest] && ProductForm.areOfOneZone(i, j)) {
+                    deepest = cell;
+                }
+            }
+        }
+        return deepest;
+    }
+
     /** Passes on the part of a piece beyond each side of one other, the deepest first. */
     private boolean cutBy(long[] other, int depth, int from, Predicate<Zone> receiver) {
         Zone piece = pieces.at(depth);
         int rows = piece.size;
         while (true) {
-            int deepest = deepestSide(other, piece.cells, rows * rows);
+            int deepest = ofProducts
+                    ? deepestSideOfProduct(other, piece.cells, rows)
+                    : deepestSide(other, piece.cells, rows * rows);
             if (deepest == 0) {
                 return true;
             }

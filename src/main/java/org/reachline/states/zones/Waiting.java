@@ -8,7 +8,7 @@ public final class Waiting {
     /** The indexes of the deadlines that apply to the part at hand. */
     private int[] applying = {};
 
-    /** Takes one part of a zone, and may change both zones. */
+    /** Takes one part of a zone, and may change its moments. */
     @FunctionalInterface
     public interface Receiver {
         /**

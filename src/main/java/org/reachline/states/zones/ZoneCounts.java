@@ -24,9 +24,8 @@ public final class ZoneCounts {
 
     private final MemoryAccount memory;
     private final long memoBytes;
-    private final ZoneUnion done = new ZoneUnion();
-    private final Waiting waiting = new Waiting();
-    private final Stopping stopping = new Stopping();
+    private final ZoneForm form;
+    private final ZoneUnion done;
     private final Zone zone = new Zone();
     private final Map<ZoneSet, List<long[]>> pieces = new HashMap<>();
     private final Map<Start, Moments> moments = new HashMap<>();
@@ -38,7 +37,7 @@ public final class ZoneCounts {
     /**
      * Which moments of a wait count. The row after a set's own holds the wait.
      *
-     * @param limits for each row. See {@link Stopping#forEachRunning}.
+     * @param limits for each row. See {@link ZoneForm#forEachRunning}.
      * @param alwaysLimited whether the limits also bind the waits that a deadline ends
      */
     public record Choice(RowBounds guard, long[] limits, boolean alwaysLimited) {
@@ -63,7 +62,9 @@ public final class ZoneCounts {
     /** Disjoint zones of moments with their waits: of those that a deadline ends, and of the others. */
     private record Moments(List<long[]> ending, List<long[]> endless) {}
 
-    ZoneCounts(MemoryAccount memory) {
+    ZoneCounts(ZoneForm form, MemoryAccount memory) {
+        this.form = form;
+        done = form.newUnion();
         this.memory = memory;
         memoBytes = Math.min(MOST_MEMO_BYTES, memory.limitBytes() / LIMIT_PER_MEMO_BYTE);
     }
@@ -95,24 +96,25 @@ public final class ZoneCounts {
         BigInteger answer = answers.get(question);
         if (answer == null) {
             Moments passed = momentsOf(question.start());
-            answer = count(passed.ending(), set.rows + 1, choice, choice.alwaysLimited())
-                    .add(count(passed.endless(), set.rows + 1, choice, true));
+            answer = count(passed.ending(), sizeWithWait(set), choice, choice.alwaysLimited())
+                    .add(count(passed.endless(), sizeWithWait(set), choice, true));
             hold(0, 0);
             answers.put(question, answer);
         }
         return answer;
     }
 
+    private int sizeWithWait(ZoneSet set) {
+        return form.sizeOf(form.rowsOf(set.rows) + 1);
+    }
+
     private BigInteger count(List<long[]> zones, int rows, Choice choice, boolean limited) {
         BigInteger[] sum = {BigInteger.ZERO};
         Consumer<Zone> add = chosen -> sum[0] = sum[0].add(count(chosen));
+        Consumer<Zone> choose = limited ? open -> form.forEachRunning(open, choice.limits(), add) : add;
         for (long[] passed : zones) {
-            if (choice.guard().mayMeet(passed, rows) && choice.guard().restrict(zone.load(passed, rows))) {
-                if (limited) {
-                    stopping.forEachRunning(zone, choice.limits(), add);
-                } else {
-                    add.accept(zone);
-                }
+            if (form.mayMeet(passed, rows, choice.guard())) {
+                form.forEachWithin(zone.load(passed, rows), choice.guard(), choose);
             }
         }
         return sum[0];
@@ -135,12 +137,12 @@ public final class ZoneCounts {
         Moments passed = new Moments(new ArrayList<>(), new ArrayList<>());
         int rows = start.set().rows;
         for (long[] piece : piecesOf(start.set())) {
-            waiting.forEachPart(
-                    zone.loadWithZeros(piece, rows, rows + 1),
+            form.forEachPart(
+                    zone.loadWithZeros(piece, rows, sizeWithWait(start.set())),
                     start.deadlines(),
                     (_, all, ends) -> (ends ? passed.ending() : passed.endless()).add(all.store()));
         }
-        hold(passed.ending().size() + passed.endless().size(), rows + 1);
+        hold(passed.ending().size() + passed.endless().size(), sizeWithWait(start.set()));
         moments.put(start, passed);
         return passed;
     }

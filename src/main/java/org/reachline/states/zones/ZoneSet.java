@@ -13,7 +13,7 @@ import org.reachline.states.clocks.WaitEffect;
 public final class ZoneSet {
     public final int label;
 
-    /** The rows of each zone, with row 0 and that of the time. */
+    /** The size of each matrix, which has the time too. See {@link ZoneForm#sizeOf}. */
     public final int rows;
 
     /**

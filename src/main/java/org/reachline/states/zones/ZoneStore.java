@@ -5,6 +5,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
@@ -13,6 +14,7 @@ import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.FrozenSets;
+import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.SetFreezer;
 import org.reachline.states.clocks.SetReader;
 import org.reachline.states.clocks.SetWriter;
@@ -31,8 +33,9 @@ public final class ZoneStore implements ClockSets {
     private final InternedZones interned;
     private final MemoryAccount memory;
     private final List<ZoneSet> young = new ArrayList<>();
-    private final ZoneUnion result = new ZoneUnion();
-    private final ZoneUnion operand = new ZoneUnion();
+    private final ZoneForm form;
+    private final ZoneUnion result;
+    private final ZoneUnion operand;
     private final Zone zone = new Zone();
     private final Zone projected = new Zone();
 
@@ -43,19 +46,22 @@ public final class ZoneStore implements ClockSets {
     private long work;
     private boolean hasCutTimes;
 
-    public ZoneStore(MemoryAccount memory) {
-        this(new InternedZones(memory), memory);
+    public ZoneStore(ZoneForm form, MemoryAccount memory) {
+        this(form, new InternedZones(memory), memory);
     }
 
-    private ZoneStore(InternedZones interned, MemoryAccount memory) {
+    private ZoneStore(ZoneForm form, InternedZones interned, MemoryAccount memory) {
+        this.form = form.another();
+        result = form.newUnion();
+        operand = form.newUnion();
         this.interned = interned;
         this.memory = memory;
-        counts = new ZoneCounts(memory);
+        counts = new ZoneCounts(form.another(), memory);
     }
 
     /** Returns a store with the same interned sets, which charges all else to an account. */
     public ZoneStore newSibling(MemoryAccount own) {
-        return new ZoneStore(interned, own);
+        return new ZoneStore(form, interned, own);
     }
 
     /** The set is not empty. */
@@ -193,6 +199,19 @@ public final class ZoneStore implements ClockSets {
         return result.count() == own.count ? set : make(own.label, own.timed, result);
     }
 
+    /** Returns a set's zones that lie wholly in another. */
+    public int coveredZones(int set, int other) {
+        ZoneSet own = get(set);
+        operand.load(get(other));
+        result.clear(own.rows);
+        for (long[] part : own.zones()) {
+            if (operand.covers(part)) {
+                result.append(part);
+            }
+        }
+        return result.count() == own.count ? set : make(own.label, own.timed, result);
+    }
+
     @Override
     public int intersection(int set, int other) {
         if (set == EMPTY || other == EMPTY || set == other) {
@@ -261,16 +280,16 @@ public final class ZoneStore implements ClockSets {
     /** Returns the members of a timed set that have at least some time, without their times. */
     public int lasting(int set, long time) {
         ZoneSet own = get(set);
-        int last = own.rows - 1;
-        if (firstRows.length < last) {
-            firstRows = IntStream.range(0, last).toArray();
+        int last = form.rowsOf(own.rows) - 1;
+        int size = form.sizeOf(last);
+        if (firstRows.length < size) {
+            firstRows = IntStream.range(0, size).toArray();
         }
-        result.clear(last);
+        boolean adds = own.timed == WaitEffect.ADDS;
+        Consumer<Zone> add = lasts -> result.add(projected.project(lasts, firstRows, size), Merging.COVER);
+        result.clear(size);
         for (long[] part : own.zones()) {
-            zone.load(part, own.rows);
-            if (own.timed == WaitEffect.ADDS ? zone.atMost(last, -time) : zone.atLeast(last, time)) {
-                result.add(projected.project(zone, firstRows, last), Merging.COVER);
-            }
+            form.forEachBounded(zone.load(part, own.rows), adds ? last : 0, adds ? 0 : last, -time, add);
         }
         return make(own.label, null, result);
     }
@@ -280,11 +299,23 @@ public final class ZoneStore implements ClockSets {
         ZoneSet own = get(set);
         result.clear(own.rows);
         for (long[] part : own.zones()) {
-            if (bounds.mayMeet(part, own.rows) && bounds.restrict(zone.load(part, own.rows))) {
-                result.append(zone.store());
+            if (form.mayMeet(part, own.rows, bounds)) {
+                form.forEachWithin(zone.load(part, own.rows), bounds, within -> result.append(within.store()));
             }
         }
         return make(own.label, own.timed, result);
+    }
+
+    /** Returns the least and the greatest value of a row in a set. */
+    public Interval rangeOf(int set, int row) {
+        ZoneSet own = get(set);
+        long low = Long.MAX_VALUE;
+        long high = Long.MIN_VALUE;
+        for (long[] part : own.zones()) {
+            low = Math.min(low, -form.bound(part, own.rows, 0, row));
+            high = Math.max(high, form.bound(part, own.rows, row, 0));
+        }
+        return new Interval(low, high);
     }
 
     @Override

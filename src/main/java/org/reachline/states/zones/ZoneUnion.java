@@ -21,8 +21,11 @@ public final class ZoneUnion {
 
     private static final AtomicLong LAST_OWNER = new AtomicLong();
 
-    private final Subtraction others = new Subtraction();
-    private final HullTest hullTest = new HullTest(others);
+    /** Whether it is given {@link ProductForm products}, and so may make no other zones. */
+    private final boolean ofProducts;
+
+    private final Subtraction others;
+    private final HullTest hullTest;
     private final Zone offered = new Zone();
     private final Separation separation = new Separation();
     private final ZoneList near = new ZoneList();
@@ -48,6 +51,12 @@ public final class ZoneUnion {
         PAIRS,
         /** Also drops a zone that several cover, and grows one to each hull with a neighbour that the known zones fill. */
         COVER
+    }
+
+    ZoneUnion(boolean ofProducts) {
+        this.ofProducts = ofProducts;
+        others = new Subtraction(ofProducts);
+        hullTest = new HullTest(others);
     }
 
     /** Begins anew, with no zones. */
@@ -216,6 +225,9 @@ public final class ZoneUnion {
             long[] neighbour = near.zones[index];
             if (!grown.holds(neighbour)) {
                 hull.load(grown).hull(neighbour);
+                if (ofProducts) {
+                    ProductForm.separate(hull);
+                }
                 if (hullTest.isFilled(hull, grown.cells, neighbour, mostCuts)) {
                     Zone smaller = grown;
                     grown = hull;

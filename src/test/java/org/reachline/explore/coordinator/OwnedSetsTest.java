@@ -61,6 +61,7 @@ import org.reachline.semantics.warning.InstantCycles;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.ExactScans;
 import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -120,6 +121,19 @@ class OwnedSetsTest {
         for (long seed = 0; seed < SEEDS / 8; seed++) {
             Task task = CyclingLines.task(seed);
             try (Owners owners = Owners.drawn(task, seed)) {
+                PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
+            }
+        }
+    }
+
+    @Test
+    void soAreThoseOfLinesUnderAnExactScan() {
+        for (long seed = 0; seed < SEEDS / 16; seed++) {
+            Task task = ExactScans.task(seed);
+            int slices = seed % 7 == 6 ? 2 : 0;
+            try (Owners owners = seed % 5 == 4
+                    ? new Owners(task, 1, 3, 0, Method.ZONES)
+                    : new Owners(task, seed % 3 == 2 ? 2 : 1, 1, slices, Method.ZONES)) {
                 PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
             }
         }

@@ -3,6 +3,8 @@ package org.reachline.explore.forward;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.model.task.Task;
@@ -12,16 +14,15 @@ import org.reachline.testing.Models;
 
 /** How the work of a search with zones grows with the timers beside short loops. Work is counted, and does not depend on the machine. */
 final class ZoneCostTest {
-    /** Ten times the scans in a stroke would give a hundred times the pairs of strokes. */
-    @Test
-    void theWorkBesideAScanWithAToleranceGrowsOnlyInProportionToTheStrokes() {
-        long allowed = 20 * workOf(scannedStrokes("10, 11", 100), Long.MAX_VALUE);
+    @ParameterizedTest
+    @ValueSource(strings = {"10, 11", "10, 10"})
+    void theWorkBesideAScanDoesNotGrowWithTheStrokes(String period) {
+        long allowed = 2 * workOf(scannedStrokes(period, 2_000), Long.MAX_VALUE);
 
-        assertThat(workOf(scannedStrokes("10, 11", 1_000), allowed)).isLessThanOrEqualTo(allowed);
+        assertThat(workOf(scannedStrokes(period, 2_000_000), allowed)).isLessThanOrEqualTo(allowed);
     }
 
     @Test
-    @KnownIssue(because = "the zones of an exact scan's turns never merge", failsWith = "the work beside an exact scan")
     void anExactScanCostsAboutAsMuchAsOneWithATolerance() {
         long allowed = 4 * workOf(scannedStrokes("10, 11", 2_000), Long.MAX_VALUE);
 

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
 import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.model.task.Task;
+import org.reachline.testing.ExactScans;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomClaims;
@@ -23,11 +25,20 @@ class TurnToZonesTest {
 
     @Test
     void everyAnswerIsRightWhateverFailsAroundTheTurn() {
+        assertRightUnderFaults(TurnToZonesTest::taskOf);
+    }
+
+    @Test
+    void soIsItWhereTheZonesAreProducts() {
+        assertRightUnderFaults(seed -> seed % 8 > 0 ? Task.of(ExactScans.task(seed).model()) : ExactScans.task(seed));
+    }
+
+    private static void assertRightUnderFaults(LongFunction<Task> tasks) {
         Multiset<Integer> runsByTurns = ConcurrentHashMultiset.create();
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
 
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
-            Task task = taskOf(seed);
+            Task task = tasks.apply(seed);
             long states = PlainExplorer.explore(task).work().exploredStates();
             long bytesPerState = seed % 4 == 3 ? 7 * SimulatedSearchNode.MEMORY_BYTES / 2 / states : 0;
             SearchSimulation world =

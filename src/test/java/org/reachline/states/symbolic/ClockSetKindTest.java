@@ -18,12 +18,13 @@ class ClockSetKindTest {
      1200, 1203 | transition dim : lit[900, inf] -> dark                            | ZONES
      1200, 1200 | transition dim : lit[900, inf] -> dark                            | DIAGRAMS
      1200, 1200 | anytime transition dim : lit -> dark                              | ZONES
-     1200, 1500 | transition scan : lit[10, 10] -> lit                              | DIAGRAMS
-     1200, 1500 | transition a : lit[9, inf] -> dark  transition b : dark -> lit    | DIAGRAMS
+     1200, 1500 | transition scan : lit[10, 10] -> lit                              | ZONES
+     1200, 1500 | transition scan : dark[10, 10] -> dark                            | DIAGRAMS
+     1200, 1500 | transition a : lit[9, inf] -> dark  transition b : dark -> lit    | ZONES
      1200, 1500 | transition scan : lit[10, 11] -> lit                              | ZONES
      1200, 1500 | transition scan : lit[500, 500] -> lit                            | ZONES
      """)
-    void zonesSuitLongTimersThatSpreadUnlessAShortLoopCutsThem(String stroke, String lamp, ClockSetKind kind) {
+    void zonesSuitLongTimersThatSpreadUnlessAShortLoopThatIsNoScanCycleCutsThem(String stroke, String lamp, ClockSetKind kind) {
         assertThat(ClockSetKind.suiting(new Nets(Task.of(line(stroke, lamp))))).isEqualTo(kind);
     }
 

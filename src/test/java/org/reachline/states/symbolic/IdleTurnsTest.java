@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.TaskSpaces;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.canonical.CanonicalTask;
@@ -22,6 +24,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.ExactScans;
 
 final class IdleTurnsTest {
     @Test
@@ -48,10 +51,22 @@ final class IdleTurnsTest {
     @ParameterizedTest
     @CsvSource({"single, 1", "concurrent, 1", "single, 3"})
     void scannedLinesAreCountedLikeTheInterpreter(String firing, int threads, @TempDir Path folder) {
+        assertCountedLikeTheInterpreter(
+                12, seed -> scannedLine(new SplittableRandom(seed)) + "firing " + firing, threads, folder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void soAreLinesUnderAnExactScan(int threads, @TempDir Path folder) {
+        assertThat(ScanCycle.of(new Nets(ExactScans.task(0))).period()).isPositive();
+        assertCountedLikeTheInterpreter(Integer.getInteger("reachline.seeds", 100), ExactScans::text, threads, folder);
+    }
+
+    private static void assertCountedLikeTheInterpreter(int seeds, IntFunction<String> lines, int threads, Path folder) {
         CheckOptions options = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1 << 28), new TaskSpaces())) {
-            for (int seed = 0; seed < 12; seed++) {
-                String text = scannedLine(new SplittableRandom(seed)) + "firing " + firing;
+            for (int seed = 0; seed < seeds; seed++) {
+                String text = lines.apply(seed);
                 Task task = Task.of(Models.parse(text));
                 CanonicalTask canonical = CanonicalTask.of(task);
                 Outcome outcome = explorer.start(canonical.bytes(), options, threads)

@@ -1,7 +1,6 @@
 package org.reachline.states.zones;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,14 +32,24 @@ final class RandomZones {
                         .boxed()
                         .toList())
                 .toList();
-        long[] stored = zone.store();
         Set<List<Long>> points = new HashSet<>();
         for (List<Long> point : Lists.cartesianProduct(ranges)) {
-            if (Matrices.hasPoint(stored, Longs.toArray(point), zone.size())) {
+            if (has(zone, point)) {
                 points.add(List.copyOf(point));
             }
         }
         return points;
+    }
+
+    private static boolean has(Zone zone, List<Long> point) {
+        for (int i = 0; i < zone.size(); i++) {
+            for (int j = 0; j < zone.size(); j++) {
+                if (point.get(i) - point.get(j) > zone.at(i, j)) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     static Set<List<Long>> pointsOf(long[][] zones, int rows) {

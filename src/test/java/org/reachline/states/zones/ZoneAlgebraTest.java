@@ -24,7 +24,7 @@ class ZoneAlgebraTest {
     void aUnionHasExactlyItsPointsAndItsUnsettledZonesHaveTheNewOnes() {
         for (int round = 0; round < 600; round++) {
             int rows = 1 + round % 4;
-            ZoneUnion union = new ZoneUnion().clear(rows);
+            ZoneUnion union = new ZoneUnion(false).clear(rows);
             Set<List<Long>> expected = new HashSet<>();
             for (int index = 0; index < 10; index++) {
                 Zone zone = RandomZones.draw(random, rows);
@@ -51,11 +51,11 @@ class ZoneAlgebraTest {
 
     @Test
     void versionsOfALargeUnionShareATreeAndKeepTheirOwnPoints() {
-        ZoneStore store = new ZoneStore(new MemoryAccount(new MemoryPool(1 << 28)));
+        ZoneStore store = new ZoneStore(ZoneForm.of(0), new MemoryAccount(new MemoryPool(1 << 28)));
         List<Integer> versions = new ArrayList<>(List.of(EMPTY));
         List<Set<List<Long>>> expected = new ArrayList<>(List.of(Set.of()));
         for (int round = 0; round < 300; round++) {
-            ZoneUnion offered = new ZoneUnion().clear(3);
+            ZoneUnion offered = new ZoneUnion(false).clear(3);
             for (int index = 0; index < 8; index++) {
                 Zone zone = new Zone().clear(3);
                 for (int row = 1; row < 3; row++) {
@@ -142,7 +142,7 @@ class ZoneAlgebraTest {
                             .mapToObj(row -> Math.min(point.get(row), stops[row]))
                             .toList()));
             Set<List<Long>> found = new HashSet<>();
-            new Stopping().forEachStopped(zone, stops, part -> found.addAll(RandomZones.pointsOf(part)));
+            new PlainForm().forEachImage(zone, new RowMap(new int[] {0, 1, 2, 3}, stops, Phase.START), part -> found.addAll(RandomZones.pointsOf(part)));
             assertThat(found).isEqualTo(expected);
         }
     }

@@ -34,10 +34,10 @@ public final class ExactScans {
                   transition sample : waiting[%d, %s] -> solving  transition run : solving%s -> waiting
                   %s }
                 """.formatted(
-                        delay,
-                        oneOf("inf", "" + delay),
-                        oneOf("", "", "[1, 1]"),
-                        rarely("transition halt : solving -> halted when out  transition go : halted[2, 7] -> waiting"));
+                delay,
+                oneOf("inf", "" + delay),
+                oneOf("", "", "[1, 1]"),
+                rarely("transition halt : solving -> halted when out  transition go : halted[2, 7] -> waiting"));
     }
 
     private String press() {

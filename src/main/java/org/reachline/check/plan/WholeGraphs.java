@@ -29,7 +29,7 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.PartStore;
 import org.reachline.states.symbolic.ClockSetKind;
-import org.reachline.states.symbolic.ScanCycle;
+import org.reachline.states.symbolic.loop.ScanCycle;
 
 /**
  * Publishes and finds the manifests of whole graphs. That of a task serves every task with the same {@link TaskDynamics}. That of a model

@@ -20,6 +20,7 @@ import org.reachline.states.symbolic.MovePreimages;
  */
 abstract class BackwardPass extends GraphPass {
     final ClockSets clockSets;
+    final IdleScans idleScans;
 
     private final LabelledSets sets;
     private final List<SetColumn> made = new ArrayList<>();
@@ -38,6 +39,7 @@ abstract class BackwardPass extends GraphPass {
         super(ground, filter);
         sets = ground.graph().sets();
         clockSets = sets.store();
+        idleScans = new IdleScans(ground, this::takes);
 
         pending = newColumn();
         own = passable == null ? new IntRing(markings.ownCount(), columns) : turnsOf(passable::has, ground);
@@ -53,6 +55,11 @@ abstract class BackwardPass extends GraphPass {
     @Override
     final boolean prepare() {
         return own.prepare();
+    }
+
+    /** Returns the pending states of an own marking, together with any that {@link IdleScans} would make pending later. */
+    int skipScans(int marking, int states) {
+        return states;
     }
 
     /** Takes the pending states of an own marking, and returns the news, interned. */
@@ -139,7 +146,8 @@ abstract class BackwardPass extends GraphPass {
         own.hadTurn(marking);
         int states = pending.get(marking);
         pending.set(marking, EMPTY);
-        int news = marking < markings.ownCount() ? accept(marking, states) : states;
+        int news =
+                marking < markings.ownCount() ? accept(marking, clockSets.intern(skipScans(marking, states))) : states;
         if (news == EMPTY) {
             return 1;
         }

@@ -36,6 +36,12 @@ class EveryPathPass extends SomePathPass {
         }
     }
 
+    /** Its pending states are not yet sure, so it skips from the news. */
+    @Override
+    int skipScans(int marking, int states) {
+        return states;
+    }
+
     @Override
     int accept(int marking, int states) {
         int inGoal = clockSets.difference(states, left.get(marking));
@@ -47,6 +53,7 @@ class EveryPathPass extends SomePathPass {
                         sure, sources(marking, sure, effectOf(leaving.label(at)), doubtful.get(leaving.end(at))));
             }
         }
+        sure = clockSets.union(sure, idleScans.forcedInto(marking, sure, left::get, doubtful::get));
         int news = clockSets.intern(clockSets.union(inGoal, sure));
         if (news == EMPTY) {
             return EMPTY;

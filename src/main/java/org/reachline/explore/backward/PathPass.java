@@ -51,6 +51,12 @@ final class PathPass extends SomePathPass {
         return reached ? List.of(start) : List.of();
     }
 
+    /** The log must give each edge of a path. */
+    @Override
+    int skipScans(int marking, int states) {
+        return states;
+    }
+
     @Override
     int accept(int marking, int states) {
         reached |= marking == startMarking && graph.contains(states, start);

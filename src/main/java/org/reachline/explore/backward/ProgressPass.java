@@ -49,14 +49,26 @@ final class ProgressPass extends BackwardPass {
         int unsupported = clockSets.difference(clockSets.difference(states, outside), ends.get(marking));
         for (int layer = 0; layer < layers.length; layer++) {
             unsupported = withoutSupport(marking, unsupported, layer);
-            int lost = clockSets.intersection(clockSets.union(outside, unsupported), layers[layer].get(marking));
-            if (lost != EMPTY) {
-                layers[layer].set(marking, clockSets.intern(clockSets.difference(layers[layer].get(marking), lost)));
-                news = clockSets.union(news, lost);
-                shrunk.set(layer);
+            if (layer == layers.length - 1) {
+                int doomed = idleScans.forcedInto(
+                        marking, unsupported, own -> clockSets.difference(result(own), ends.get(own)), this::result);
+                for (int each = 0; doomed != EMPTY && each < layers.length; each++) {
+                    news = clockSets.union(news, remove(marking, doomed, each));
+                }
             }
+            news = clockSets.union(news, remove(marking, clockSets.union(outside, unsupported), layer));
         }
         return clockSets.intern(news);
+    }
+
+    /** Takes some states out of a layer, and returns those that it had. */
+    private int remove(int marking, int states, int layer) {
+        int lost = clockSets.intersection(states, layers[layer].get(marking));
+        if (lost != EMPTY) {
+            layers[layer].set(marking, clockSets.intern(clockSets.difference(layers[layer].get(marking), lost)));
+            shrunk.set(layer);
+        }
+        return lost;
     }
 
     /** Takes out of some states, none of which belongs in the layer before, those that have a move that puts them in a layer. */

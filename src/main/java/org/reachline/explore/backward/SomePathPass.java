@@ -33,6 +33,13 @@ class SomePathPass extends BackwardPass {
     }
 
     @Override
+    int skipScans(int marking, int states) {
+        return clockSets.union(
+                states,
+                clockSets.intersection(idleScans.leadingInto(marking, states, through::get), left.get(marking)));
+    }
+
+    @Override
     int accept(int marking, int states) {
         left.set(marking, clockSets.intern(clockSets.difference(left.get(marking), states)));
         int all = markings.all(marking);

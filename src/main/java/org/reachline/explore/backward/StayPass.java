@@ -90,6 +90,11 @@ final class StayPass extends BackwardPass {
     }
 
     @Override
+    int skipScans(int marking, int states) {
+        return clockSets.union(states, idleScans.leadingInto(marking, states, within::get));
+    }
+
+    @Override
     int accept(int marking, int states) {
         if (limit != NO_LIMIT && !givenUp && --turnsAllowed % TURNS_PER_CHECK == 0) {
             givenUp = turnsAllowed <= 0 || preimages.longestTime(states) > limit;

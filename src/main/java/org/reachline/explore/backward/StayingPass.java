@@ -23,6 +23,11 @@ final class StayingPass extends BackwardPass {
     }
 
     @Override
+    int skipScans(int marking, int states) {
+        return clockSets.union(states, idleScans.leadingInto(marking, states, within::get));
+    }
+
+    @Override
     int accept(int marking, int states) {
         return addTimed(stays, marking, clockSets.intern(preimages.capped(states, time)));
     }

@@ -8,6 +8,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
+import org.reachline.states.symbolic.loop.ScanCycle;
 
 /** How the clock values of a marking are held. */
 public enum ClockSetKind {
@@ -22,15 +23,13 @@ public enum ClockSetKind {
     private static final long WIDE_MEDIAN_WINDOW = 50;
     private static final long WIDE_WINDOW = 500;
 
-    /** A shorter {@link ExactLoop} cuts the zones into so many that diagrams are faster, unless it is a {@link ScanCycle}. */
-    static final long LEAST_EXACT_PERIOD = 25;
-
     /** Returns the exact kind that is likely to be faster for a task. */
     public static ClockSetKind suiting(Nets nets) {
         return hasLongTimers(nets)
-                        && (ScanCycle.of(nets).period() > 0 || ExactLoop.shortestOf(nets)
-                                .filter(loop -> loop.period() < LEAST_EXACT_PERIOD)
-                                .isEmpty())
+                        && (ScanCycle.of(nets).period() > 0
+                                || ExactLoop.shortestOf(nets)
+                                        .filter(loop -> loop.period() < ScanCycle.LEAST_PERIOD_OF_PLAIN_ZONES)
+                                        .isEmpty())
                 ? ZONES
                 : DIAGRAMS;
     }

@@ -1,5 +1,7 @@
 package org.reachline.states.symbolic;
 
+import java.util.Arrays;
+import java.util.List;
 import org.reachline.states.clocks.Interval;
 
 /**
@@ -24,6 +26,11 @@ public record Effect(Kind kind, int switchIndex, Window[] guard, Reset[] resets)
         static Kind of(int code) {
             return values()[code];
         }
+    }
+
+    /** Whether it is that of a step which resets only the clocks of some places. */
+    boolean resetsOnly(List<Integer> places) {
+        return kind == Kind.STEP && Arrays.stream(resets).allMatch(reset -> places.contains(reset.place()));
     }
 
     public record Window(int place, Interval interval) {}

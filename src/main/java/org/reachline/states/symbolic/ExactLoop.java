@@ -8,6 +8,7 @@ import org.reachline.model.Model;
 import org.reachline.model.task.Task;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
+import org.reachline.states.symbolic.loop.FreeLoop;
 
 /**
  * A {@link FreeLoop} with no tolerance. Each turn shifts all other clocks by exactly its period, so
@@ -36,11 +37,12 @@ public record ExactLoop(String place, long period) {
 
     static List<ExactLoop> loopsOf(IndexedNet net) {
         return FreeLoop.exactOf(net).stream()
-                .map(loop -> {
-                    int place =
-                            FreeLoop.takeOf(net, loop.transitions().getFirst()).place();
-                    return new ExactLoop(net.configuration().places().get(place).name(), loop.period());
-                })
+                .map(loop -> new ExactLoop(
+                        net.configuration()
+                                .places()
+                                .get(loop.places().getFirst())
+                                .name(),
+                        loop.period()))
                 .toList();
     }
 }

@@ -2,14 +2,13 @@ package org.reachline.states.symbolic;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
+import org.reachline.states.symbolic.loop.FreeLoop;
 import org.reachline.states.zones.Skipping;
 import org.reachline.states.zones.Zone;
 import org.reachline.states.zones.ZoneSet;
@@ -29,7 +28,8 @@ record IdleTurn(FreeLoop loop, List<Step> steps) {
     IdleTurn then(TimingShape shape, int effect) {
         return new IdleTurn(
                 loop,
-                Stream.concat(steps.stream(), Stream.of(new Step(shape, effect))).toList());
+                Stream.concat(steps.stream(), Stream.of(new Step(shape, effect)))
+                        .toList());
     }
 
     /** Takes states that this turn has just led to. Returns states that are among those or follow by more turns, or the empty set. */
@@ -37,7 +37,9 @@ record IdleTurn(FreeLoop loop, List<Step> steps) {
         ZoneKind kind = (ZoneKind) graph.sets().kind;
         ZoneStore store = kind.store;
         IndexedNet net = graph.codec().nets().get(steps.getFirst().shape().configuration);
-        int kept = leavesOtherClocks(net, graph.effects) ? guess(set, kind, net, graph.effects) : EMPTY;
+        boolean isIdle = loop.beginsAmong(steps.getFirst().shape().clocks)
+                && steps.stream().allMatch(step -> graph.effect(step.effect()).resetsOnly(loop.places()));
+        int kept = isIdle ? guess(set, kind, net, graph.effects) : EMPTY;
         for (int guessed = EMPTY; kept != guessed && kept != EMPTY; ) {
             guessed = kept;
             int image = imageOf(guessed, kind);
@@ -54,16 +56,6 @@ record IdleTurn(FreeLoop loop, List<Step> steps) {
             image = kind.image(image, steps.get(index).shape(), steps.get(index).effect());
         }
         return image;
-    }
-
-    /** Whether it resets only clocks of the loop's places, of which only the first is marked when it begins. */
-    private boolean leavesOtherClocks(IndexedNet net, Effects effects) {
-        int[] own = loop.places(net);
-        return Arrays.stream(steps.getFirst().shape().clocks)
-                        .noneMatch(place -> Ints.indexOf(own, place) > 0)
-                && steps.stream()
-                        .flatMap(step -> Arrays.stream(effects.get(step.effect()).resets()))
-                        .allMatch(reset -> Ints.contains(own, reset.place()));
     }
 
     private int guess(int set, ZoneKind kind, IndexedNet net, Effects effects) {

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.symbolic.loop.FreeLoop;
+import org.reachline.states.symbolic.loop.ScanCycle;
 
 /**
  * Adds to a marking's zones all that they become while a short {@link FreeLoop} turns and nothing else happens, as in most scans of a PLC.
@@ -45,7 +47,8 @@ public final class IdleTurns {
         sets = graph.sets();
         Nets nets = graph.codec().nets();
         loops = IntStream.range(0, nets.size())
-                .mapToObj(index -> sets.kind instanceof ZoneKind zones ? loopsOf(nets.get(index), zones.scan) : List.<FreeLoop>of())
+                .mapToObj(
+                        index -> sets.areDiagrams() ? List.<FreeLoop>of() : loopsOf(nets.get(index), sets.kind.scan()))
                 .toList();
         hasLoops = !loops.stream().allMatch(List::isEmpty);
         ways = graph.newSources(MOST_WAYS);
@@ -81,7 +84,8 @@ public final class IdleTurns {
                 latest = EMPTY;
                 for (int way = 0; way < turns.size(); way++) {
                     int news = add(ways.sets[way]);
-                    // Repeating fails until the turns of a loop with a tolerance overlap, so it is tried ever more seldom.
+                    // Repeating fails until the turns of a loop with a tolerance overlap, so it is tried ever more
+                    // seldom.
                     int repeated = news != EMPTY && Integer.bitCount(turn - lastRepeated) <= 1
                             ? add(turns.get(way).repeat(ways.sets[way], graph))
                             : EMPTY;

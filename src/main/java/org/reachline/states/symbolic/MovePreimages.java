@@ -1,8 +1,10 @@
 package org.reachline.states.symbolic;
 
+import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
@@ -10,6 +12,8 @@ import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.WaitEffect;
+import org.reachline.states.symbolic.loop.FreeLoop;
+import org.reachline.states.symbolic.loop.ScanCycle;
 
 /**
  * Selects states of a marking by what they can do: which moves they have, where those lead, and whether time passes. Every
@@ -27,6 +31,7 @@ public final class MovePreimages {
     private final LabelledSets labelled;
     private final ClockSets sets;
     private final SourceFinder finder;
+    private final ScanCycle scan;
     private final Effects effects;
     private final List<TimingShape> shapes;
 
@@ -46,6 +51,7 @@ public final class MovePreimages {
         this.effects = effects;
         this.shapes = shapes;
         sets = labelled.store();
+        scan = labelled.kind.scan();
         finder = labelled.kind.newSourceFinder();
     }
 
@@ -104,6 +110,32 @@ public final class MovePreimages {
             memo.put(set, targets, shape, question, sources);
         }
         return sources;
+    }
+
+    /** Returns the transitions of the {@link ScanCycle} in their order, if the sets are products and a turn can begin under a shape. Else it is empty. */
+    public List<Integer> scanFrom(int shape) {
+        FreeLoop loop = scan.loopOf(shapes.get(shape - 1).configuration);
+        return loop != null && loop.beginsAmong(shapes.get(shape - 1).clocks) ? loop.transitions() : List.of();
+    }
+
+    /** Whether an effect is that of a step which resets no clock but those of the {@link #scanFrom} a shape. */
+    public boolean resetsOnlyScan(int shape, int effect) {
+        return effects.get(effect)
+                .resetsOnly(requireNonNull(scan.loopOf(shapes.get(shape - 1).configuration))
+                        .places());
+    }
+
+    /**
+     * Returns states of a set that begin a turn of the {@link #scanFrom} their shape, and that are in another set some periods later, if their
+     * other clocks all run on. They are in the first set after each period until then. Only the other set may be timed, and so is the result.
+     */
+    public int beforeIdleScans(int set, int shape, int later) {
+        if (set == EMPTY || later == EMPTY) {
+            return EMPTY;
+        }
+        TimingShape timing = shapes.get(shape - 1);
+        int place = requireNonNull(scan.loopOf(timing.configuration)).places().getFirst();
+        return ((ZoneSources) finder).beforeIdleScans(set, Ints.indexOf(timing.clocks, place), later);
     }
 
     /** Is called when interned sets have moved. */

@@ -106,9 +106,10 @@ public final class PartRestorer {
             return loader.load(set, stops, orderedLevels, orderedLevels);
         }
         ClockSets store = sets.store();
-        int zones = store.intern(((ZoneKind) sets.kind).read(
-                sets.layouts().of(stops, orderedLevels),
-                placed.part().zones().get(set).zones()));
+        int zones = store.intern(((ZoneKind) sets.kind)
+                .read(
+                        sets.layouts().of(stops, orderedLevels),
+                        placed.part().zones().get(set).zones()));
         store.tidy();
         return zones;
     }

@@ -7,6 +7,7 @@ import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.clocks.Sets;
+import org.reachline.states.symbolic.loop.ScanCycle;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
@@ -27,6 +28,11 @@ interface SetKind {
     }
 
     ClockSets store();
+
+    /** Returns the cycle in whose terms it holds its sets. */
+    default ScanCycle scan() {
+        return ScanCycle.NONE;
+    }
 
     /** Returns the kind for one more thread, with the same interned sets. */
     SetKind newSibling(Setting setting);

@@ -14,6 +14,8 @@ import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.symbolic.ZoneAction.LayoutMap;
+import org.reachline.states.symbolic.loop.ScanCycle;
+import org.reachline.states.zones.Phase;
 import org.reachline.states.zones.RowBounds;
 import org.reachline.states.zones.RowMap;
 import org.reachline.states.zones.Waiting;
@@ -31,7 +33,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
 
     final ZoneStore store;
     final ZoneForm form;
-    final ScanCycle scan;
+    private final ScanCycle scan;
     final ClockLayouts layouts;
     final ClockEffects<ZoneTiming, ZoneAction> actions;
     private final MemoryAccount memory;
@@ -55,21 +57,16 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     private final Waiting.Receiver listMoments;
 
     ZoneKind(Setting setting) {
-        this(setting, ScanCycle.of(setting.codec().nets()));
-    }
-
-    ZoneKind(Setting setting, ScanCycle scan) {
         this(
                 setting,
-                scan,
-                new ZoneStore(ZoneForm.of(scan.period()), setting.memory()),
+                new ZoneStore(ZoneForm.of(setting.codec().scan().period()), setting.memory()),
                 new Instances<>(setting.memory()),
                 new Instances<>(setting.memory()));
     }
 
-    private ZoneKind(Setting setting, ScanCycle scan, ZoneStore store, Instances<ZoneTiming> timings, Instances<ZoneAction> actions) {
+    private ZoneKind(Setting setting, ZoneStore store, Instances<ZoneTiming> timings, Instances<ZoneAction> actions) {
         this.store = store;
-        this.scan = scan;
+        scan = setting.codec().scan();
         form = ZoneForm.of(scan.period());
         secondForm = form.another();
         result = form.newUnion();
@@ -89,8 +86,13 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
     }
 
     @Override
+    public ScanCycle scan() {
+        return scan;
+    }
+
+    @Override
     public SetKind newSibling(Setting setting) {
-        return new ZoneKind(setting, scan, store.newSibling(setting.memory()), sharedTimings, sharedActions);
+        return new ZoneKind(setting, store.newSibling(setting.memory()), sharedTimings, sharedActions);
     }
 
     @Override
@@ -118,8 +120,12 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
                 : map(store.get(set), RowBounds.NONE, new LayoutMap(layout, layout.ownLevels()), addFitted);
     }
 
+    Phase phaseOf(ClockLayout layout) {
+        return scan.phaseOf(layout.stops, layout.levels);
+    }
+
     RowMap mapInto(ClockLayout layout, int[] rows) {
-        return new RowMap(rows, layout.levelStops, scan.phaseOf(layout));
+        return new RowMap(rows, layout.levelStops, phaseOf(layout));
     }
 
     @Override
@@ -132,8 +138,7 @@ final class ZoneKind implements SetKind, ClockEffects.Builder<ZoneTiming, ZoneAc
         LayoutMap map = fits.get(ClockSets.pair(own, theirs));
         if (map == null) {
             memory.take(BYTES_PER_FIT);
-            map = LayoutMap.of(
-                    layouts.refinement(layouts.get(own), layouts.get(theirs)), layouts.get(own).levels);
+            map = LayoutMap.of(layouts.refinement(layouts.get(own), layouts.get(theirs)), layouts.get(own).levels);
             fits.put(ClockSets.pair(own, theirs), map);
         }
         return map.layout().id == own ? set : map(store.get(set), RowBounds.NONE, map, addFitted);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.WaitEffect;
 import org.reachline.states.symbolic.MovePreimages.Delay;
+import org.reachline.states.zones.EarlierTurns;
 import org.reachline.states.zones.RowBounds;
 import org.reachline.states.zones.RowMap;
 import org.reachline.states.zones.TargetBounds;
@@ -31,6 +32,7 @@ final class ZoneSources implements SourceFinder {
     private final ZoneStore store;
     private final ZoneForm form;
     private final TargetBounds targetBounds;
+    private final EarlierTurns earlierTurns;
     private final Zone zone = new Zone();
     private final Zone starts = new Zone();
     private final ZoneUnion found;
@@ -53,6 +55,7 @@ final class ZoneSources implements SourceFinder {
         store = kind.store;
         form = kind.form.another();
         targetBounds = new TargetBounds(form, this::addStarts);
+        earlierTurns = new EarlierTurns(form);
         found = form.newUnion();
         addFound = states -> found.add(states, Merging.COVER);
     }
@@ -103,12 +106,11 @@ final class ZoneSources implements SourceFinder {
             @Nullable WaitEffect timed,
             Consumer<Zone> receiver) {
         ZoneTiming timing = kind.actions.timing(store.labelOf(set), shape);
-        RowBounds guard =
-                switch (delay) {
-                    case ANY -> action.guard;
-                    case NONE -> action.guard.and(timing.waitRow, 0, 0);
-                    case POSITIVE -> action.guard.and(timing.waitRow, 1, RowBounds.OPEN);
-                };
+        RowBounds guard = switch (delay) {
+            case ANY -> action.guard;
+            case NONE -> action.guard.and(timing.waitRow, 0, 0);
+            case POSITIVE -> action.guard.and(timing.waitRow, 1, RowBounds.OPEN);
+        };
         Consumer<Zone> endless = timed == null && delay != Delay.POSITIVE
                 ? receiver
                 : open -> form.forEachRunning(open, timing.stops, receiver);
@@ -130,7 +132,11 @@ final class ZoneSources implements SourceFinder {
         ZoneTiming timing = kind.actions.timing(store.labelOf(set), shape);
         return !timing.waits
                 ? EMPTY
-                : select(set, timing, null, (moments, _) -> form.forEachBounded(moments, 0, waitRow, -1, this::addStarts));
+                : select(
+                        set,
+                        timing,
+                        null,
+                        (moments, _) -> form.forEachBounded(moments, 0, waitRow, -1, this::addStarts));
     }
 
     /** Returns the starts that a choice adds. If they are all of the set, it is that very set. */
@@ -155,13 +161,35 @@ final class ZoneSources implements SourceFinder {
         }
 
         store.addWork(found.comparisons() + targetBounds.work() - before + 2L * states.count * rows);
-        int selected = all ? set : store.make(states.label, timed, found);
+        return all ? set : makeFound(states.label, timed);
+    }
+
+    private int makeFound(int label, @Nullable WaitEffect timed) {
+        int selected = store.make(label, timed, found);
         if (timed == WaitEffect.ADDS
                 && selected != EMPTY
                 && -store.rangeOf(selected, waitRow).low() > LONGEST_TIME) {
             store.noteCutTime();
         }
         return selected;
+    }
+
+    /** See {@link MovePreimages#beforeIdleScans}. The scan has the clock with this index. */
+    int beforeIdleScans(int set, int scanClock, int later) {
+        ZoneSet states = store.get(set);
+        ZoneSet targets = store.get(later);
+        ClockLayout layout = kind.layouts.get(states.label);
+        begin(states, targets.timed, targets.timed == WaitEffect.ADDS ? INFINITY : LONGEST_TIME);
+        long before = found.comparisons() + earlierTurns.work();
+        earlierTurns.find(
+                states,
+                targets,
+                layout.levels[scanClock],
+                layout.levelStops,
+                kind.phaseOf(layout),
+                earlier -> form.forEachWithin(earlier, times, addFound));
+        store.addWork(found.comparisons() + earlierTurns.work() - before);
+        return makeFound(states.label, targets.timed);
     }
 
     /** Begins to collect some of a set's states. If they are timed, their time has the row that the wait has in their moments. */
@@ -178,7 +206,7 @@ final class ZoneSources implements SourceFinder {
     private void assignTime(ZoneSet states, int row, long longest, WaitEffect waits) {
         boolean adds = waits == WaitEffect.ADDS;
         form.assignAtLeast(
-                zone, row, adds ? -longest : 0, adds ? 0 : longest, kind.scan.phaseOf(kind.layouts.get(states.label)));
+                zone, row, adds ? -longest : 0, adds ? 0 : longest, kind.phaseOf(kind.layouts.get(states.label)));
     }
 
     private void addStarts(Zone moments) {

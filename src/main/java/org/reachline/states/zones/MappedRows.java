@@ -13,7 +13,8 @@ final class MappedRows {
     private final ZoneForm form;
     private final long period;
 
-    // These are by the row of the image's matrix, and hold for the piece at hand. A row that has stopped is row 0 plus its stop.
+    // These are by the row of the image's matrix, and hold for the piece at hand. A row that has stopped is row 0 plus
+    // its stop.
     private int[] rows = {};
     private long[] offsets = {};
 
@@ -103,8 +104,9 @@ final class MappedRows {
         }
         int own = rows[restOf(row)];
         int anchor = rows[restOf(map.phase().row())];
-        long ahead =
-                offsets[restOf(row)] - offsets[restOf(map.phase().row())] - map.phase().offset();
+        long ahead = offsets[restOf(row)]
+                - offsets[restOf(map.phase().row())]
+                - map.phase().offset();
         long last = Math.floorDiv(ahead + zone.at(own, anchor), period);
         for (long turns = Math.floorDiv(ahead - zone.at(anchor, own), period); turns <= last; turns++) {
             Zone piece = turns < last ? form.push(zone) : zone;

@@ -95,14 +95,4 @@ final class PlainForm extends ZoneForm {
     public void assignAtLeast(Zone zone, int row, long low, long high, Phase phase) {
         zone.assign(row, low, high);
     }
-
-    @Override
-    void delay(Zone zone, boolean[] isRunning) {
-        zone.delay();
-        for (int row = 1; row < zone.size; row++) {
-            if (!isRunning[row]) {
-                zone.assign(row, zone.low(row), zone.low(row));
-            }
-        }
-    }
 }

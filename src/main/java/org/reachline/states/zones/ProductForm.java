@@ -84,8 +84,8 @@ final class ProductForm extends ZoneForm {
             return;
         }
         long sure = Math.floorDiv(bound - zone.at(restOf(i), restOf(j)), period);
-        long last = Math.min(
-                zone.at(turnsOf(i), turnsOf(j)), Math.floorDiv(bound + zone.at(restOf(j), restOf(i)), period));
+        long last =
+                Math.min(zone.at(turnsOf(i), turnsOf(j)), Math.floorDiv(bound + zone.at(restOf(j), restOf(i)), period));
         for (long turns = Math.max(sure + 1, -zone.at(turnsOf(j), turnsOf(i))); turns <= last; turns++) {
             Zone piece = push(zone);
             piece.constrain(turnsOf(i), turnsOf(j), turns);
@@ -167,7 +167,8 @@ final class ProductForm extends ZoneForm {
         long longest = Zone.FOREVER;
         for (Applying left = applying; left != null; left = left.others()) {
             longest = Math.min(
-                    longest, left.deadline().value() + bound(part, 0, left.deadline().row()));
+                    longest,
+                    left.deadline().value() + bound(part, 0, left.deadline().row()));
         }
         Zone moments = push(part);
         int size = moments.size;
@@ -199,7 +200,11 @@ final class ProductForm extends ZoneForm {
         } else {
             Deadline deadline = applying.deadline();
             forEachBounded(
-                    moments, deadline.row(), 0, deadline.value(), early -> giveUpTo(early, applying.others(), receiver));
+                    moments,
+                    deadline.row(),
+                    0,
+                    deadline.value(),
+                    early -> giveUpTo(early, applying.others(), receiver));
         }
     }
 
@@ -240,18 +245,5 @@ final class ProductForm extends ZoneForm {
         zone.constrain(anchor, restOf(row), -phase.offset());
         zone.constrain(restOf(row), anchor, phase.offset() + period - 1);
         zone.assign(turnsOf(row), Math.floorDiv(low - mostRest, period), Math.ceilDiv(high - leastRest, period));
-    }
-
-    @Override
-    void delay(Zone zone, boolean[] running) {
-        for (int turns = 2; turns < zone.size; turns += 2) {
-            zone.cells[turns * zone.size] += Zone.FOREVER / period;
-        }
-        separate(zone);
-        for (int turns = 2; turns < zone.size; turns += 2) {
-            if (!running[turns / 2]) {
-                zone.assign(turns, zone.low(turns), zone.low(turns));
-            }
-        }
     }
 }

@@ -30,8 +30,7 @@ public final class Skipping {
     /** Cuts a zone by the next border of each row from one on. That row has reached so many borders. */
     private void cut(Zone zone, int row, int reached, RowBounds limits) {
         if (row == borders.length) {
-            if (limits.count() > 0) {
-                form.delay(zone, running);
+            if (limits.count() > 0 && form.shiftRunning(zone, running, 1)) {
                 form.forEachWithin(zone, limits, receiver);
             }
         } else if (reached == borders[row].length) {

@@ -1,6 +1,7 @@
 package org.reachline.states.zones;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.platform.concurrent.Interruption;
 
@@ -120,6 +121,25 @@ final class Subtraction {
         return sides;
     }
 
+    /** Gives the whole part of a zone beyond each of enough sides of another, which it meets. The receiver may change each. */
+    void forEachBeyondSide(Zone zone, long[] other, Consumer<Zone> receiver) {
+        Zone inside = pieces.at(0).load(zone);
+        for (int side = deepestSide(other, inside); side != 0; side = deepestSide(other, inside)) {
+            int i = side / zone.size;
+            int j = side - i * zone.size;
+            Zone beyond = pieces.at(1).load(zone);
+            beyond.constrain(j, i, -other[side] - 1);
+            receiver.accept(beyond);
+            inside.constrain(i, j, other[side]);
+        }
+    }
+
+    private int deepestSide(long[] other, Zone piece) {
+        return ofProducts
+                ? deepestSideOfProduct(other, piece.cells, piece.size)
+                : deepestSide(other, piece.cells, piece.size * piece.size);
+    }
+
     /** Returns the cell in which a piece passes another zone furthest, or 0 if it lies within that. */
     private static int deepestSide(long[] other, long[] cells, int count) {
         long most = 0;
@@ -150,9 +170,7 @@ final class Subtraction {
         Zone piece = pieces.at(depth);
         int rows = piece.size;
         while (true) {
-            int deepest = ofProducts
-                    ? deepestSideOfProduct(other, piece.cells, rows)
-                    : deepestSide(other, piece.cells, rows * rows);
+            int deepest = deepestSide(other, piece);
             if (deepest == 0) {
                 return true;
             }

@@ -125,6 +125,26 @@ public abstract sealed class ZoneForm permits PlainForm, ProductForm {
     /** Gives a row every value of a range, and perhaps a few more, whatever the others are. */
     public abstract void assignAtLeast(Zone zone, int row, long low, long high, Phase phase);
 
-    /** Adds the points at which some rows are all later by the same time, as far as this form can say it in one zone. The others have one value each. */
-    abstract void delay(Zone zone, boolean[] running);
+    /**
+     * Adds the points at which some rows are all later by the same time, or with a direction of -1 earlier. For products that is whole periods.
+     * Returns false, and must be loaded anew, unless each other row has just one value.
+     */
+    final boolean shiftRunning(Zone zone, boolean[] running, int direction) {
+        int step = period() == 0 ? 1 : 2;
+        long furthest = Zone.FOREVER / Math.max(1, period());
+        for (int row = 1; row < rowsOf(zone.size); row++) {
+            if (!running[row] && bound(zone, row, 0) + bound(zone, 0, row) > 0) {
+                return false;
+            }
+        }
+        // The rows of the matrix that move are the multiples of the step whose clocks run.
+        for (int moving = step; moving < zone.size; moving += step) {
+            for (int other = 0; running[moving / step] && other < zone.size; other++) {
+                if (other == 0 || other % step != 0 || !running[other / step]) {
+                    zone.cells[direction > 0 ? moving * zone.size + other : other * zone.size + moving] += furthest;
+                }
+            }
+        }
+        return true;
+    }
 }

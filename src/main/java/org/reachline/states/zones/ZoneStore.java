@@ -4,6 +4,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,6 +37,7 @@ public final class ZoneStore implements ClockSets {
     private final ZoneForm form;
     private final ZoneUnion result;
     private final ZoneUnion operand;
+    private final ZoneRemainder remainder;
     private final Zone zone = new Zone();
     private final Zone projected = new Zone();
 
@@ -54,6 +56,7 @@ public final class ZoneStore implements ClockSets {
         this.form = form.another();
         result = form.newUnion();
         operand = form.newUnion();
+        remainder = new ZoneRemainder(form);
         this.interned = interned;
         this.memory = memory;
         counts = new ZoneCounts(form.another(), memory);
@@ -254,7 +257,11 @@ public final class ZoneStore implements ClockSets {
         for (long[] part : own.zones()) {
             if (operand.meets(part)) {
                 changed = true;
-                operand.forEachOutside(part, piece -> result.add(piece, Merging.COVER));
+                if (form.period() == 0) {
+                    operand.forEachOutside(part, piece -> result.add(piece, Merging.COVER));
+                } else {
+                    Arrays.stream(remainder.of(part, operand)).forEach(piece -> result.add(piece, Merging.COVER));
+                }
             } else {
                 result.append(part);
             }
@@ -367,7 +374,7 @@ public final class ZoneStore implements ClockSets {
 
     @Override
     public long work() {
-        return work + result.comparisons() + operand.comparisons() + counts.work();
+        return work + result.comparisons() + operand.comparisons() + remainder.comparisons() + counts.work();
     }
 
     @Override

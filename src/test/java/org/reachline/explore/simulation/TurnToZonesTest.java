@@ -25,22 +25,25 @@ class TurnToZonesTest {
 
     @Test
     void everyAnswerIsRightWhateverFailsAroundTheTurn() {
-        assertRightUnderFaults(TurnToZonesTest::taskOf);
+        assertRightUnderFaults(TurnToZonesTest::taskOf, 7);
     }
 
+    /** One marking of these lines has up to half of the states, and must fit in the memory. */
     @Test
     void soIsItWhereTheZonesAreProducts() {
-        assertRightUnderFaults(seed -> seed % 8 > 0 ? Task.of(ExactScans.task(seed).model()) : ExactScans.task(seed));
+        assertRightUnderFaults(
+                seed -> seed % 8 > 0 ? Task.of(ExactScans.task(seed).model()) : ExactScans.task(seed), 3);
     }
 
-    private static void assertRightUnderFaults(LongFunction<Task> tasks) {
+    /** Every fourth search needs so many halves of a node's memory. */
+    private static void assertRightUnderFaults(LongFunction<Task> tasks, int halves) {
         Multiset<Integer> runsByTurns = ConcurrentHashMultiset.create();
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
 
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
             Task task = tasks.apply(seed);
             long states = PlainExplorer.explore(task).work().exploredStates();
-            long bytesPerState = seed % 4 == 3 ? 7 * SimulatedSearchNode.MEMORY_BYTES / 2 / states : 0;
+            long bytesPerState = seed % 4 == 3 ? halves * SimulatedSearchNode.MEMORY_BYTES / 2 / states : 0;
             SearchSimulation world =
                     new SearchSimulation(seed, task, bytesPerState, 1 + (int) (seed % 5), false, seed % 7 < 3);
             if (!(world.space.real() instanceof ClockSetSpace)) {

@@ -24,7 +24,8 @@ class ClockSetKindTest {
      1200, 1500 | transition scan : lit[10, 11] -> lit                              | ZONES
      1200, 1500 | transition scan : lit[500, 500] -> lit                            | ZONES
      """)
-    void zonesSuitLongTimersThatSpreadUnlessAShortLoopThatIsNoScanCycleCutsThem(String stroke, String lamp, ClockSetKind kind) {
+    void zonesSuitLongTimersThatSpreadUnlessAShortLoopThatIsNoScanCycleCutsThem(
+            String stroke, String lamp, ClockSetKind kind) {
         assertThat(ClockSetKind.suiting(new Nets(Task.of(line(stroke, lamp))))).isEqualTo(kind);
     }
 

@@ -20,11 +20,12 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.symbolic.loop.ScanCycle;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.testing.ExactScans;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
-import org.reachline.testing.ExactScans;
 
 final class IdleTurnsTest {
     @Test
@@ -62,7 +63,8 @@ final class IdleTurnsTest {
         assertCountedLikeTheInterpreter(Integer.getInteger("reachline.seeds", 100), ExactScans::text, threads, folder);
     }
 
-    private static void assertCountedLikeTheInterpreter(int seeds, IntFunction<String> lines, int threads, Path folder) {
+    private static void assertCountedLikeTheInterpreter(
+            int seeds, IntFunction<String> lines, int threads, Path folder) {
         CheckOptions options = new CheckOptions(false, CheckOptions.Method.ZONES, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1 << 28), new TaskSpaces())) {
             for (int seed = 0; seed < seeds; seed++) {

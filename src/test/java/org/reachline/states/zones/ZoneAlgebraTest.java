@@ -142,7 +142,11 @@ class ZoneAlgebraTest {
                             .mapToObj(row -> Math.min(point.get(row), stops[row]))
                             .toList()));
             Set<List<Long>> found = new HashSet<>();
-            new PlainForm().forEachImage(zone, new RowMap(new int[] {0, 1, 2, 3}, stops, Phase.START), part -> found.addAll(RandomZones.pointsOf(part)));
+            new PlainForm()
+                    .forEachImage(
+                            zone,
+                            new RowMap(new int[] {0, 1, 2, 3}, stops, Phase.START),
+                            part -> found.addAll(RandomZones.pointsOf(part)));
             assertThat(found).isEqualTo(expected);
         }
     }

@@ -9,6 +9,7 @@ import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.graph.OutgrownException;
+import org.reachline.states.symbolic.loop.ScanCycle;
 
 /**
  * Packs a task's markings into a fixed number of ints, called words. The lowest bits hold the configuration, and the rest
@@ -24,6 +25,7 @@ public final class MarkingCodec {
     private static final int FEWEST_BITS = 2;
 
     private final Nets nets;
+    private final ScanCycle scan;
     private final PlaceOrder order;
     private final int generosity;
     private final int configurationMask;
@@ -40,6 +42,7 @@ public final class MarkingCodec {
         regionSums = new Regions.Sum[0];
         this.nets = nets;
         this.generosity = generosity;
+        scan = ScanCycle.of(nets);
         order = new PlaceOrder(nets);
         int configurationBits = Fields.bitsFor(nets.size() - 1);
         configurationMask = (1 << configurationBits) - 1;
@@ -61,6 +64,7 @@ public final class MarkingCodec {
                         order,
                         components.get(configuration),
                         configurationBits,
+                        place -> scan.passes(configuration, place),
                         (placeClass, component, index) -> counterBits(largest[placeClass], component, index)));
         words = Arrays.stream(fields).mapToInt(Fields::words).reduce(PackedWords.FEWEST, Math::max);
         overflowBits = new int[nets.size() * words];
@@ -73,6 +77,7 @@ public final class MarkingCodec {
 
     private MarkingCodec(MarkingCodec plain, Regions regions) {
         nets = plain.nets;
+        scan = plain.scan;
         order = plain.order;
         generosity = plain.generosity;
         configurationMask = plain.configurationMask;
@@ -86,6 +91,10 @@ public final class MarkingCodec {
     /** Returns a codec that packs alike, and whose {@link #clockHash} is a marking's region. */
     public MarkingCodec with(Regions regions) {
         return new MarkingCodec(this, regions);
+    }
+
+    public ScanCycle scan() {
+        return scan;
     }
 
     public boolean hasRegions() {

@@ -1,5 +1,6 @@
-package org.reachline.states.symbolic;
+package org.reachline.states.symbolic.loop;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,11 +18,12 @@ import org.reachline.semantics.step.IndexedNet;
  * It goes by a net's structure, so the loop may never be entered.
  *
  * @param transitions in their order, from the one with the longest delay on
+ * @param places those that they take from, in the same order
  * @param period the least time of a turn, which is above 0
  */
-record FreeLoop(List<Integer> transitions, long period) {
+public record FreeLoop(List<Integer> transitions, List<Integer> places, long period) {
     /** Returns the loops of some of a net's transitions. Where several take the same token, the earliest counts. */
-    static List<FreeLoop> allOf(IndexedNet net, IntPredicate eligible) {
+    public static List<FreeLoop> allOf(IndexedNet net, IntPredicate eligible) {
         int[] free = IntStream.of(net.spontaneous())
                 .filter(index -> isFree(net.transition(index)) && eligible.test(index))
                 .toArray();
@@ -65,13 +67,14 @@ record FreeLoop(List<Integer> transitions, long period) {
     }
 
     /** Returns the loops whose transitions all fire at one exact time. */
-    static List<FreeLoop> exactOf(IndexedNet net) {
+    public static List<FreeLoop> exactOf(IndexedNet net) {
         return allOf(net, transition -> isExact(net, transition));
     }
 
-    /** Returns the places that its token passes, in the order of its transitions. */
-    int[] places(IndexedNet net) {
-        return transitions.stream().mapToInt(index -> takeOf(net, index).place()).toArray();
+    /** Whether its first place is among some marked timed ones, and no other of its places is. */
+    public boolean beginsAmong(int[] clocks) {
+        return Ints.contains(clocks, places.getFirst())
+                && places.stream().skip(1).noneMatch(place -> Ints.contains(clocks, place));
     }
 
     private static FreeLoop of(IndexedNet net, List<Integer> cycle) {
@@ -80,10 +83,11 @@ record FreeLoop(List<Integer> transitions, long period) {
         Collections.rotate(cycle, -cycle.indexOf(slowest));
         return new FreeLoop(
                 List.copyOf(cycle),
+                cycle.stream().map(index -> takeOf(net, index).place()).toList(),
                 cycle.stream().mapToLong(index -> takeOf(net, index).earliest()).sum());
     }
 
-    static long longestTimerOf(IndexedNet net) {
+    public static long longestTimerOf(IndexedNet net) {
         return IntStream.range(0, net.placeCount()).mapToLong(net::stop).max().orElse(0);
     }
 
@@ -93,7 +97,7 @@ record FreeLoop(List<Integer> transitions, long period) {
     }
 
     /** Whether a transition of a loop fires at one exact time. */
-    static boolean isExact(IndexedNet net, int transition) {
+    public static boolean isExact(IndexedNet net, int transition) {
         Take take = takeOf(net, transition);
         return !net.lingers(transition) || take.earliest() == take.latest();
     }

@@ -47,6 +47,11 @@ public interface TaskRunner {
         return Optional.empty();
     }
 
+    /** Starts a further slice of walks, on cores that nothing else wants. Each number gives other walks. It answers as the deciders do. */
+    default Optional<TaskRun> walkFurther(ParsedModel model, int number, Decisions known) {
+        return Optional.empty();
+    }
+
     /** Stores what was known of a faulty model when its other verdicts had had their time. Completes once that is stored. */
     default CompletableFuture<Void> rememberCutOff(ParsedModel model, Decisions known) {
         return CompletableFuture.completedFuture(null);

@@ -58,6 +58,11 @@ public record WalkDecider(long seed, long movesPerTransition, long mostMoves) im
 
     private static final double GAIN_AT_THE_END = 1.25;
 
+    /** Returns a slice like {@link #LONGER}, but with other walks than any named here. The number is not negative. */
+    public static WalkDecider further(int number) {
+        return new WalkDecider(BRIEF.seed + 1 + number, LONGER.movesPerTransition, LONGER.mostMoves);
+    }
+
     @Override
     public void decide(Board board, Resources resources) {
         if (!hasWork(board)) {

@@ -111,11 +111,18 @@ public final class Deciders {
                         .map(CutOff::decisions));
     }
 
-    /** Starts on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member.
-     * With {@link CheckOptions#failFast} it only walks briefly, and with {@link CheckOptions#verdictsOnly} it ends once it stops finding verdicts. */
-    public TaskRun start(byte[] model, CheckOptions options, List<Assignment.Member> members, Executor threads) {
+    /** Whether a task is theirs. */
+    public static boolean take(byte[] task) {
+        return ModelBytes.isModel(task) || WalkOrder.isOne(task);
+    }
+
+    /** Starts on a {@link WalkOrder} or on a model's {@link ModelBytes bytes}, on a thread of the executor. It uses the threads of its group's first member.
+     * With {@link CheckOptions#failFast} it only walks, and with {@link CheckOptions#verdictsOnly} it ends once it stops finding verdicts. */
+    public TaskRun start(byte[] task, CheckOptions options, List<Assignment.Member> members, Executor threads) {
+        Optional<WalkOrder> order = Optional.of(task).filter(WalkOrder::isOne).map(WalkOrder::read);
+        byte[] model = order.map(WalkOrder::model).orElse(task);
         DecidingRun run = new DecidingRun(
-                options.failFast() ? briefWalks() : inOrder, options.reuse() ? store : Store.NONE, memory, members);
+                options.failFast() ? onlyWalks(order) : inOrder, options.reuse() ? store : Store.NONE, memory, members);
         if (options.verdictsOnly()) {
             run.giveUpWhenFruitless(LEAST_FRUITLESS_WORK);
         }
@@ -123,8 +130,10 @@ public final class Deciders {
         return run;
     }
 
-    private List<Decider> briefWalks() {
-        return inOrder.contains(WalkDecider.FIRST) ? List.of(WalkDecider.BRIEF) : List.of();
+    private List<Decider> onlyWalks(Optional<WalkOrder> order) {
+        return inOrder.contains(WalkDecider.FIRST)
+                ? order.map(WalkOrder::deciders).orElse(List.of(WalkDecider.BRIEF))
+                : List.of();
     }
 
     private Answer answer(byte[] identity, CheckOptions options, DecidingRun run) {

@@ -27,6 +27,9 @@ import org.reachline.platform.failure.OptionalWork;
 final class JobDeciders {
     private static final long LOOK_MILLIS = 200;
 
+    /** Spare walks begin once such a period has brought no verdict. */
+    private static final long STALLED_MILLIS = 3_000;
+
     private final ParsedModel parsed;
     private final CheckOptions options;
     private final TaskRunner runner;
@@ -35,6 +38,8 @@ final class JobDeciders {
     private final Consumer<VerdictsSoFar> watcher;
     private final CompletableFuture<Void> firstNews = new CompletableFuture<>();
     private final CompletableFuture<Void> withdrawn = new CompletableFuture<>();
+
+    private final SpareWalks spareWalks;
 
     private volatile boolean started;
 
@@ -66,6 +71,8 @@ final class JobDeciders {
         this.board = board;
         this.steps = steps;
         this.watcher = watcher;
+        spareWalks = new SpareWalks(parsed, runner, board, steps, this::takeSpareWalks, withdrawn);
+        var _ = firstNews.thenRun(this::lookForStall);
     }
 
     /** Has them work on idle cores for as long as they find verdicts, unless they have started before. */
@@ -133,6 +140,26 @@ final class JobDeciders {
                                 post(requireNonNull(answer.decisions()));
                             }));
                 });
+    }
+
+    private void lookForStall() {
+        if (needed) {
+            spareWalks.look();
+        }
+        if (!withdrawn.isDone() && !board.get().isDecided()) {
+            CompletableFuture.delayedExecutor(STALLED_MILLIS, TimeUnit.MILLISECONDS, steps)
+                    .execute(this::lookForStall);
+        }
+    }
+
+    /** The deciders do not hear of these failures, and would go on trying to prove what is false. */
+    private void takeSpareWalks(Decisions found) {
+        boolean wasDecided = board.get().isDecided();
+        post(found);
+        if (!wasDecided && board.get().isDecided()) {
+            takeInterim();
+            Optional.ofNullable(running).ifPresent(TaskRun::cancel);
+        }
     }
 
     private void lookAgainAt(TaskRun run) {

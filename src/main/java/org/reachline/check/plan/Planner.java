@@ -17,7 +17,6 @@ import org.reachline.check.Result;
 import org.reachline.check.RunRole;
 import org.reachline.check.TaskRun;
 import org.reachline.check.deciding.Deciders;
-import org.reachline.check.deciding.ModelBytes;
 import org.reachline.compose.Composer;
 import org.reachline.decide.Decider;
 import org.reachline.explore.Assignment;
@@ -179,7 +178,7 @@ public final class Planner implements AutoCloseable {
             RunRole role,
             List<Assignment.Member> members,
             Function<List<Assignment.Member>, Exploration> explorer) {
-        if (ModelBytes.isModel(task)) {
+        if (Deciders.take(task)) {
             return deciders.start(task, options, members, planners);
         }
         Supplier<Task> decoded = Suppliers.memoize(() -> CanonicalTask.decode(task));

@@ -21,6 +21,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.deciding.ModelBytes;
 import org.reachline.check.deciding.QuickCounts;
+import org.reachline.check.deciding.WalkOrder;
 import org.reachline.check.plan.AssembledRun;
 import org.reachline.check.plan.PlannedRace;
 import org.reachline.check.plan.Planner;
@@ -58,6 +59,7 @@ public final class ClusterRunner implements TaskRunner {
     private static final Estimate DECIDING_A_LINE = new Estimate(10_000, 8);
 
     private static final Estimate WALKING_BRIEFLY = new Estimate(300, 1);
+    private static final Estimate WALKING_FURTHER = new Estimate(10_000, 8);
 
     private static final int LONGEST_SUBJECT = 80;
 
@@ -198,10 +200,21 @@ public final class ClusterRunner implements TaskRunner {
 
     @Override
     public Optional<TaskRun> walkBriefly(ParsedModel model, CheckOptions options) {
+        return walk(ModelBytes.of(model), options.reuse() ? "" : job, WALKING_BRIEFLY, true);
+    }
+
+    @Override
+    public Optional<TaskRun> walkFurther(ParsedModel model, int number, Decisions known) {
+        return walk(new WalkOrder(ModelBytes.of(model), number, known).toBytes(), job, WALKING_FURTHER, false);
+    }
+
+    private Optional<TaskRun> walk(byte[] task, String scope, Estimate estimate, boolean needed) {
         RequestedRun request = new RequestedRun(requests, open);
-        request.confirm();
+        if (needed) {
+            request.confirm();
+        }
         request.ask(
-                TaskSpec.walking(ModelBytes.of(model), options.reuse() ? "" : job, WALKING_BRIEFLY, requests.isLocal()),
+                TaskSpec.walking(task, scope, estimate, requests.isLocal()),
                 reply -> request.answer().complete(answerOf(reply)),
                 lookups);
         return Optional.of(request);

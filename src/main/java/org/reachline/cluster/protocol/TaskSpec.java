@@ -71,10 +71,9 @@ public record TaskSpec(
         return ofDeciders(of(model, options, "trial " + scope, Estimate.UNKNOWN, local), "the proofs");
     }
 
-    /** Returns a task in which the deciders only walk briefly. Its {@link CheckOptions#failFast} tells them so. */
+    /** Returns a task in which the deciders only walk. Its {@link CheckOptions#failFast} tells them so. */
     public static TaskSpec walking(byte[] model, String scope, Estimate estimate, boolean local) {
-        return ofDeciders(
-                of(model, optionsOfDeciders(false, true), "walks " + scope, estimate, local), "the first walks");
+        return ofDeciders(of(model, optionsOfDeciders(false, true), "walks " + scope, estimate, local), "the walks");
     }
 
     private static CheckOptions optionsOfDeciders(boolean reuse, boolean failFast) {
@@ -94,6 +93,11 @@ public record TaskSpec(
                 TaskQuestions.NONE,
                 false,
                 true);
+    }
+
+    /** Whether it is a task of {@link #walking}. */
+    public boolean onlyWalks() {
+        return decides && options.failFast();
     }
 
     /** Returns that of the task's first run. */

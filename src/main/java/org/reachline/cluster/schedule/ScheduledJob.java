@@ -210,7 +210,7 @@ final class ScheduledJob {
     /** Until then, the deciders of a job that wants counts have only cores that no count needs. */
     void confirmDecidersOfLongCount() {
         for (AwaitedTask task : awaited) {
-            if (task.spec.decides() && !task.confirmed) {
+            if (task.spec.decides() && !task.spec.onlyWalks() && !task.confirmed) {
                 task.confirmed = progress().cpuMillis() >= LONG_COUNT_MILLIS;
             }
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
+import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.decide.Board;
 import org.reachline.decide.Decider;
 import org.reachline.decide.Decisions;
@@ -20,6 +21,8 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
@@ -38,6 +41,7 @@ class DecidingRunTest {
             configuration Day { instance press : Press }
             """)));
 
+    private static final List<Assignment.Member> MEMBERS = List.of(new Assignment.Member(LocalExplorer.SELF, 1));
     private static final Question SINGLE = new Question.InvariantHolds(0, 0);
     private static final Question STAYS_UP = new Question.InvariantHolds(0, 1);
 
@@ -55,6 +59,27 @@ class DecidingRunTest {
 
         assertThat(openAtFirst).contains(SINGLE).doesNotContain(STAYS_UP);
         assertThat(last.rulings()).isEqualTo(Decisions.of(lost).rulings());
+    }
+
+    @Test
+    void anOrderForFurtherWalksKeepsWhatIsKnownAndAddsTheirFailures() {
+        Board known = new Board(PRESS);
+        known.pass(SINGLE, new Ruling.Passed("by hand"));
+        byte[] task = new WalkOrder(ModelBytes.of(PRESS.parsed()), 5, Decisions.of(known)).toBytes();
+        CheckOptions walking =
+                TaskSpec.walking(task, "", Estimate.UNKNOWN, true).options();
+
+        Answer answer = new Deciders(Deciders.STANDARD, Store.NONE, new MemoryPool(1 << 28))
+                .start(task, walking, MEMBERS, Runnable::run)
+                .answer()
+                .join();
+
+        Board told = new Board(PRESS);
+        requireNonNull(answer.decisions()).postTo(told);
+        assertThat(Deciders.take(task)).isTrue();
+        assertThat(told.ruling(SINGLE)).isEqualTo(known.ruling(SINGLE));
+        assertThat(told.ruling(STAYS_UP)).containsInstanceOf(Ruling.Failed.class);
+        assertThat(told.isOpen(new Question.NoDeadlock(0))).isTrue();
     }
 
     @Test
@@ -93,10 +118,6 @@ class DecidingRunTest {
     }
 
     private static DecidingRun runOf(Decider decider) {
-        return new DecidingRun(
-                List.of(decider),
-                Store.NONE,
-                new MemoryPool(10_000),
-                List.of(new Assignment.Member(LocalExplorer.SELF, 1)));
+        return new DecidingRun(List.of(decider), Store.NONE, new MemoryPool(10_000), MEMBERS);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -94,6 +95,25 @@ class DecidingTasksTest {
         assertThat(cluster.attempts).hasSize(1);
         cluster.time.pass(5_000);
         assertThat(cluster.attempts).hasSize(2);
+    }
+
+    @Test
+    void furtherWalksTakeAnIdleNodeButNeverTheCoresOfALongCount() {
+        for (int nodes : new int[] {1, 2}) {
+            Simulation cluster = deciding(nodes, 1);
+            cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.search(0, 1_000, 1)));
+            cluster.time.pass(8_000);
+            TaskSpec walks =
+                    TaskSpec.walking(Cbor.write(SimulatedTask.composition(1, 15)), "", Estimate.UNKNOWN, false);
+            CompletableFuture<LeaderOrder.Reply> reply = cluster.nodes.stream()
+                    .flatMap(node -> Stream.ofNullable(node.lastDriver))
+                    .findFirst()
+                    .orElseThrow()
+                    .ask(walks, false);
+            cluster.time.pass(200_000);
+
+            assertThat(reply.isDone()).isEqualTo(nodes == 2);
+        }
     }
 
     private static CompletableFuture<LeaderOrder.Reply> askForDeciders(Simulation cluster) {

@@ -1,5 +1,12 @@
 package org.reachline.check.deciding;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import org.reachline.model.Formula;
+import org.reachline.model.TokenCondition;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -85,9 +92,39 @@ public final class ModelBytes {
 
     private record Shape(Constructor<?> constructor, List<Method> accessors) {}
 
+    /** {@link Arrays#hashCode} gives many short lists of small numbers the same hash. */
+    private static final Hash.Strategy<int[]> SAME_NUMBERS = new Hash.Strategy<>() {
+        @Override
+        public int hashCode(int[] numbers) {
+            int hash = 0;
+            for (int number : numbers) {
+                hash = HashCommon.mix(hash + number + 1);
+            }
+            return hash;
+        }
+
+        @Override
+        public boolean equals(int[] one, int[] other) {
+            return Arrays.equals(one, other);
+        }
+    };
+
+    /** A shorter list is quicker to go through again than to look up. */
+    private static final int LEAST_REMEMBERED_LIST = 16;
+
+    private static final int UNKNOWN = -1;
+
     private final NumberWriter out = new NumberWriter();
-    private final IdentityHashMap<@Nullable Object, Integer> byIdentity = new IdentityHashMap<>();
-    private final Map<ByteBuffer, Integer> byContent = new HashMap<>();
+    private int written;
+
+    /** The numbers of the values without parts. */
+    private final Object2IntMap<@Nullable Object> byValue = new Object2IntOpenHashMap<>();
+
+    /** The numbers of the others, by the numbers of their parts, which their tag follows. */
+    private final Object2IntMap<int[]> byParts = new Object2IntOpenCustomHashMap<>(SAME_NUMBERS);
+
+    /** The numbers of those that are {@link #isWorthRemembering}. */
+    private final IdentityHashMap<Object, Integer> byIdentity = new IdentityHashMap<>();
 
     private ModelBytes() {}
 
@@ -116,57 +153,90 @@ public final class ModelBytes {
     }
 
     private int numberOf(@Nullable Object value) {
-        Integer known = byIdentity.get(value);
-        if (known == null) {
-            Interruption.poll();
-            byte[] content = contentOf(value).toBytes();
-            known = byContent.computeIfAbsent(ByteBuffer.wrap(content), _ -> {
-                out.writeBytes(content);
-                return byContent.size();
-            });
-            byIdentity.put(value, known);
+        if (value == null || !isWorthRemembering(value)) {
+            return numberByContent(value);
         }
-        return known;
+        Integer number = byIdentity.get(value);
+        if (number == null) {
+            number = numberByContent(value);
+            byIdentity.put(value, number);
+        }
+        return number;
     }
 
-    private NumberWriter contentOf(@Nullable Object value) {
+    /** Formulas may share their parts so deeply that they could not be gone through as trees. Most other values are met once. */
+    private static boolean isWorthRemembering(Object value) {
+        return value instanceof Record
+                ? (value instanceof Formula || value instanceof StateFormula || value instanceof TokenCondition.Junction)
+                : (value instanceof Fairness
+                        || (value instanceof List<?> list && list.size() >= LEAST_REMEMBERED_LIST));
+    }
+
+    private int numberByContent(@Nullable Object value) {
         return switch (value) {
-            case null -> begin(Tag.NULL);
-            case Boolean flag -> begin(Tag.BOOLEAN).write(flag);
-            case Integer number -> begin(Tag.INT).writeWord(number);
-            case Long number -> begin(Tag.LONG).writeBytes(Longs.toByteArray(number));
-            case String text -> begin(Tag.TEXT).writeBytes(text.getBytes(UTF_8));
-            case Enum<?> constant ->
-                compound(Tag.ENUM, List.of(constant.getDeclaringClass().getName(), constant.ordinal()));
-            case Location _ -> begin(Tag.LOCATION);
+            case null -> simple(null);
+            case Integer _, Long _, Boolean _, String _ -> simple(value);
+            case Location _ -> simple(Location.NONE);
             case Record record -> compound(Tag.RECORD, typeAndParts(record));
-            case List<?> list -> compound(Tag.LIST, list);
-            case Set<?> set -> compound(Tag.SET, inFixedOrder(set));
-            case Map<?, ?> map -> compound(Tag.MAP, pairs(map.entrySet()));
-            case SetMultimap<?, ?> map -> compound(Tag.MULTIMAP, pairs(map.entries()));
-            case Fairness lines -> compound(Tag.FAIRNESS, List.of(lines.fair(), lines.rare()));
+            case List<?> list -> compound(Tag.LIST, list.toArray());
+            case Enum<?> constant ->
+                compound(Tag.ENUM, constant.getDeclaringClass().getName(), constant.ordinal());
+            case Set<?> set -> compound(Tag.SET, inFixedOrder(set).toArray());
+            case Map<?, ?> map -> compound(Tag.MAP, pairs(map.entrySet()).toArray());
+            case SetMultimap<?, ?> map -> compound(Tag.MULTIMAP, pairs(map.entries()).toArray());
+            case Fairness lines -> compound(Tag.FAIRNESS, lines.fair(), lines.rare());
             default -> throw new IllegalArgumentException("a model cannot hold a " + value.getClass());
         };
+    }
+
+    private int simple(@Nullable Object value) {
+        int number = byValue.getOrDefault(value, UNKNOWN);
+        if (number == UNKNOWN) {
+            number = append(switch (value) {
+                case null -> begin(Tag.NULL);
+                case Boolean flag -> begin(Tag.BOOLEAN).write(flag);
+                case Integer whole -> begin(Tag.INT).writeWord(whole);
+                case Long whole -> begin(Tag.LONG).writeBytes(Longs.toByteArray(whole));
+                case String text -> begin(Tag.TEXT).writeBytes(text.getBytes(UTF_8));
+                default -> begin(Tag.LOCATION);
+            });
+            byValue.put(value, number);
+        }
+        return number;
+    }
+
+    private int compound(Tag tag, @Nullable Object... parts) {
+        int[] key = new int[parts.length + 1];
+        for (int index = 0; index < parts.length; index++) {
+            key[index] = numberOf(parts[index]);
+        }
+        key[parts.length] = tag.ordinal();
+        int number = byParts.getOrDefault(key, UNKNOWN);
+        if (number == UNKNOWN) {
+            number = append(begin(tag).writeList(Arrays.copyOf(key, parts.length)));
+            byParts.put(key, number);
+        }
+        return number;
     }
 
     private static NumberWriter begin(Tag tag) {
         return new NumberWriter().write(tag.ordinal());
     }
 
-    private NumberWriter compound(Tag tag, List<? extends @Nullable Object> parts) {
-        int[] numbers = new int[parts.size()];
-        for (int index = 0; index < numbers.length; index++) {
-            numbers[index] = numberOf(parts.get(index));
-        }
-        return begin(tag).writeList(numbers);
+    /** Writes a new value, and returns its number. */
+    private int append(NumberWriter content) {
+        Interruption.poll();
+        out.writeBytes(content.toBytes());
+        return written++;
     }
 
-    private static List<@Nullable Object> typeAndParts(Record record) {
-        List<@Nullable Object> parts = new ArrayList<>();
-        parts.add(record.getClass().getName());
+    private static @Nullable Object[] typeAndParts(Record record) {
+        List<Method> accessors = SHAPES.get(record.getClass()).accessors();
+        @Nullable Object[] parts = new Object[1 + accessors.size()];
+        parts[0] = record.getClass().getName();
         try {
-            for (Method accessor : SHAPES.get(record.getClass()).accessors()) {
-                parts.add(accessor.invoke(record));
+            for (int index = 1; index < parts.length; index++) {
+                parts[index] = accessors.get(index - 1).invoke(record);
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);

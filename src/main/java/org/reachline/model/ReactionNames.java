@@ -1,5 +1,7 @@
 package org.reachline.model;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -104,8 +106,8 @@ public final class ReactionNames {
 
     /** Returns the sorted names under which a trace or an export lists a step's transitions. */
     public static List<String> listed(List<String> fired) {
-        List<String> names = fired.stream().anyMatch(ReactionNames::isGenerated) ? spelled(fired) : fired;
-        return names.stream().sorted().toList();
+        List<String> names = Iterables.any(fired, ReactionNames::isGenerated) ? spelled(fired) : fired;
+        return ImmutableList.sortedCopyOf(names);
     }
 
     /** Returns the story in a {@link #listed} name, if it has one. */

@@ -20,11 +20,18 @@ final class Folding {
     private Folding() {}
 
     static StateFormula marking(List<Formula> formulas) {
-        List<Formula> folded = formulas.stream().map(Folding::fold).toList();
-        if (folded.stream().allMatch(ALWAYS::equals)) {
+        List<Formula> folded = new ArrayList<>(formulas.size());
+        boolean always = true;
+        boolean never = true;
+        for (Formula formula : formulas) {
+            folded.add(fold(formula));
+            always &= ALWAYS.equals(folded.getLast());
+            never &= NEVER.equals(folded.getLast());
+        }
+        if (always) {
             return TRUE;
         }
-        return folded.stream().allMatch(NEVER::equals) ? FALSE : new StateFormula.Marking(folded);
+        return never ? FALSE : new StateFormula.Marking(List.copyOf(folded));
     }
 
     /** Returns the formula of the states in which another has a value. */
@@ -36,8 +43,9 @@ final class Folding {
         if (operands.contains(FALSE)) {
             return FALSE;
         }
-        StateFormula joined = StateFormula.and(
-                operands.stream().filter(operand -> !operand.equals(TRUE)).toList());
+        List<StateFormula> open = new ArrayList<>(operands);
+        open.removeIf(operand -> operand.equals(TRUE));
+        StateFormula joined = open.size() == 1 ? open.getFirst() : StateFormula.and(open);
         return joined instanceof StateFormula.Marking(List<Formula> formulas) ? marking(formulas) : joined;
     }
 

@@ -121,10 +121,10 @@ public record QuestionSetting(TaskRegion region, List<Integer> starts, List<Long
     }
 
     ClaimScope extend(ClaimScope scope) {
-        return new ClaimScope(
-                List.of(),
-                scope.fairness().select(padded(IntStream.range(0, own()).boxed().toList(), Fairness.NOWHERE)),
-                scope.progressing());
+        Fairness fairness = scope.hasFairness()
+                ? scope.fairness().select(padded(IntStream.range(0, own()).boxed().toList(), Fairness.NOWHERE))
+                : scope.fairness();
+        return new ClaimScope(List.of(), fairness, scope.progressing());
     }
 
     private StateFormula response(StateFormula response) {

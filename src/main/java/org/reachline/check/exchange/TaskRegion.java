@@ -1,5 +1,6 @@
 package org.reachline.check.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -38,20 +39,28 @@ public record TaskRegion(
 
     /** Returns the formula of its states in which an exit is open whose target a test accepts. */
     StateFormula opening(Model model, IntPredicate targets) {
-        return opening(
-                model,
-                exits.stream()
-                        .filter(exit -> targets.test(model.switches().get(exit).target()))
-                        .toList());
+        List<Integer> accepted = new ArrayList<>();
+        for (int exit : exits) {
+            if (targets.test(model.switches().get(exit).target())) {
+                accepted.add(exit);
+            }
+        }
+        return opening(model, accepted);
     }
 
+    /** Each property asks this several times for each region, mostly before it is compiled, so it does without streams. */
     StateFormula opening(Model model, List<Integer> some) {
-        return Folding.marking(configurations.stream()
-                .<Formula>map(source -> new Formula.Or(some.stream()
-                        .map(model.switches()::get)
-                        .filter(exit -> exit.source() == source)
-                        .map(Switch::guard)
-                        .toList()))
-                .toList());
+        List<Formula> formulas = new ArrayList<>();
+        for (int source : configurations) {
+            List<Formula> guards = new ArrayList<>();
+            for (int exit : some) {
+                Switch change = model.switches().get(exit);
+                if (change.source() == source) {
+                    guards.add(change.guard());
+                }
+            }
+            formulas.add(new Formula.Or(guards));
+        }
+        return Folding.marking(formulas);
     }
 }

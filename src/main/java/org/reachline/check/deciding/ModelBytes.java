@@ -1,12 +1,5 @@
 package org.reachline.check.deciding;
 
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
-import org.reachline.model.Formula;
-import org.reachline.model.TokenCondition;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -18,15 +11,18 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +30,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Fairness;
+import org.reachline.model.Formula;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.JobBudget;
@@ -167,7 +165,9 @@ public final class ModelBytes {
     /** Formulas may share their parts so deeply that they could not be gone through as trees. Most other values are met once. */
     private static boolean isWorthRemembering(Object value) {
         return value instanceof Record
-                ? (value instanceof Formula || value instanceof StateFormula || value instanceof TokenCondition.Junction)
+                ? (value instanceof Formula
+                        || value instanceof StateFormula
+                        || value instanceof TokenCondition.Junction)
                 : (value instanceof Fairness
                         || (value instanceof List<?> list && list.size() >= LEAST_REMEMBERED_LIST));
     }
@@ -183,7 +183,8 @@ public final class ModelBytes {
                 compound(Tag.ENUM, constant.getDeclaringClass().getName(), constant.ordinal());
             case Set<?> set -> compound(Tag.SET, inFixedOrder(set).toArray());
             case Map<?, ?> map -> compound(Tag.MAP, pairs(map.entrySet()).toArray());
-            case SetMultimap<?, ?> map -> compound(Tag.MULTIMAP, pairs(map.entries()).toArray());
+            case SetMultimap<?, ?> map ->
+                compound(Tag.MULTIMAP, pairs(map.entries()).toArray());
             case Fairness lines -> compound(Tag.FAIRNESS, lines.fair(), lines.rare());
             default -> throw new IllegalArgumentException("a model cannot hold a " + value.getClass());
         };
@@ -192,14 +193,15 @@ public final class ModelBytes {
     private int simple(@Nullable Object value) {
         int number = byValue.getOrDefault(value, UNKNOWN);
         if (number == UNKNOWN) {
-            number = append(switch (value) {
-                case null -> begin(Tag.NULL);
-                case Boolean flag -> begin(Tag.BOOLEAN).write(flag);
-                case Integer whole -> begin(Tag.INT).writeWord(whole);
-                case Long whole -> begin(Tag.LONG).writeBytes(Longs.toByteArray(whole));
-                case String text -> begin(Tag.TEXT).writeBytes(text.getBytes(UTF_8));
-                default -> begin(Tag.LOCATION);
-            });
+            number = append(
+                    switch (value) {
+                        case null -> begin(Tag.NULL);
+                        case Boolean flag -> begin(Tag.BOOLEAN).write(flag);
+                        case Integer whole -> begin(Tag.INT).writeWord(whole);
+                        case Long whole -> begin(Tag.LONG).writeBytes(Longs.toByteArray(whole));
+                        case String text -> begin(Tag.TEXT).writeBytes(text.getBytes(UTF_8));
+                        default -> begin(Tag.LOCATION);
+                    });
             byValue.put(value, number);
         }
         return number;

@@ -122,7 +122,8 @@ public record QuestionSetting(TaskRegion region, List<Integer> starts, List<Long
 
     ClaimScope extend(ClaimScope scope) {
         Fairness fairness = scope.hasFairness()
-                ? scope.fairness().select(padded(IntStream.range(0, own()).boxed().toList(), Fairness.NOWHERE))
+                ? scope.fairness()
+                        .select(padded(IntStream.range(0, own()).boxed().toList(), Fairness.NOWHERE))
                 : scope.fairness();
         return new ClaimScope(List.of(), fairness, scope.progressing());
     }

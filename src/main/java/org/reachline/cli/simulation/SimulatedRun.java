@@ -37,6 +37,8 @@ final class SimulatedRun {
     /** As many as the traces of a result may have. */
     static final int MOST_STEPS = 250_000;
 
+    private static final String TOO_MANY_STEPS = "a run has at most " + Wording.number(MOST_STEPS) + " steps";
+
     private final Model model;
     private final Interpreter interpreter;
     private final ListMultimap<Integer, RequiredEvent> requiredEvents;
@@ -83,7 +85,7 @@ final class SimulatedRun {
 
     /** Takes a move that {@link #canTake can be taken}. */
     void take(Move move) {
-        checkArgument(moves.size() < MOST_STEPS, "a run has at most %s steps", Wording.number(MOST_STEPS));
+        checkArgument(moves.size() < MOST_STEPS, TOO_MANY_STEPS);
         State before = last.after();
         State after = interpreter.followAtAnyMoment(before, move).orElseThrow();
         Counterexample.Entry entry = Counterexample.Entry.of(model, before.configuration(), move);
@@ -101,7 +103,7 @@ final class SimulatedRun {
 
     /** Takes moves that lead on from the initial state. */
     void replaceBy(List<Move> others) {
-        checkArgument(others.size() <= MOST_STEPS, "a run has at most %s steps", Wording.number(MOST_STEPS));
+        checkArgument(others.size() <= MOST_STEPS, TOO_MANY_STEPS);
         moves.clear();
         entries.clear();
         last = start();
@@ -110,7 +112,7 @@ final class SimulatedRun {
 
     /** Takes up to so many random moves, shows each to a viewer, and stops after the first that has a finding. Returns how many it took. */
     int walk(int steps, long seed, Consumer<Step> viewer) {
-        checkArgument(steps <= MOST_STEPS - moves.size(), "a run has at most %s steps", Wording.number(MOST_STEPS));
+        checkArgument(steps <= MOST_STEPS - moves.size(), TOO_MANY_STEPS);
         int before = moves.size();
         List<Move> drawn = new ArrayList<>();
         var _ = new Walker(new WalkNets(model), new WalkListener() {

@@ -1,6 +1,10 @@
 package org.reachline.tools.generate;
 
 import com.google.common.base.Splitter;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
@@ -8,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,17 +46,19 @@ public final class Milliseconds {
 
     private static final Splitter COMMAS = Splitter.on(',').trimResults();
 
+    /** A night's revisions have most of their files in common. */
+    private static final int REMEMBERED_FILES = 200;
+
+    /** All that a file's conversion depends on, beside the seed. */
+    private record Original(String text, SetMultimap<String, Integer> timedParameters) {}
+
     private final long seed;
 
     /** By module, the positions of the parameters that are durations. */
     private final SetMultimap<String, Integer> timedParameters = HashMultimap.create();
 
-    private Milliseconds(long seed, Collection<String> texts) {
+    private Milliseconds(long seed, List<MatchResult> modules) {
         this.seed = seed;
-        List<MatchResult> modules = texts.stream()
-                .flatMap(text -> MODULE.matcher(text).results())
-                .filter(module -> module.group(2) != null)
-                .toList();
         for (int known = -1; known < timedParameters.size(); ) {
             known = timedParameters.size();
             modules.forEach(this::findTimedParameters);
@@ -62,15 +67,33 @@ public final class Milliseconds {
 
     /** Rewrites each model below a folder. */
     public static void rewrite(Path folder, long seed) throws IOException {
+        LoadingCache<String, List<MatchResult>> modulesWithParameters = CacheBuilder.newBuilder()
+                .maximumSize(REMEMBERED_FILES)
+                .build(CacheLoader.from(text -> MODULE.matcher(text)
+                        .results()
+                        .filter(module -> module.group(2) != null)
+                        .toList()));
+        Cache<Original, String> converted =
+                CacheBuilder.newBuilder().maximumSize(REMEMBERED_FILES).build();
         for (Path main : modelFiles(folder)) {
             if (main.endsWith(NightManifest.MAIN)) {
                 Map<Path, String> texts = new HashMap<>();
                 for (Path file : modelFiles(main.resolveSibling(""))) {
                     texts.put(file, Files.readString(file));
                 }
-                Milliseconds converter = new Milliseconds(seed, texts.values());
+                Milliseconds converter = new Milliseconds(
+                        seed,
+                        texts.values().stream()
+                                .flatMap(text -> modulesWithParameters.getUnchecked(text).stream())
+                                .toList());
                 for (Map.Entry<Path, String> file : texts.entrySet()) {
-                    Files.writeString(file.getKey(), converter.convert(file.getValue()));
+                    Files.writeString(
+                            file.getKey(),
+                            converted
+                                    .asMap()
+                                    .computeIfAbsent(
+                                            new Original(file.getValue(), converter.timedParameters),
+                                            original -> converter.convert(original.text())));
                 }
             }
         }

@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.reachline.check.Answer;
-import org.reachline.compose.SavedCount;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.canonical.TaskBytes;
 import org.reachline.model.task.Outcome;
@@ -39,7 +38,6 @@ final class StoredResults implements AutoCloseable {
     private static final byte[] LISTING = "listing 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] COUNTED = "counted 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] ORDER = "order 1 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] COUNT = "count 2 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
 
     private static final int PIECE_BYTES = 4 << 20;
@@ -47,11 +45,14 @@ final class StoredResults implements AutoCloseable {
     private final WriteBehind store;
     private final StoredVerdicts verdicts;
 
-    /** For graphs, lemmas and counts. */
+    private final Store direct;
+
+    /** For graphs and lemmas. */
     private final Store pieces;
 
     StoredResults(Store store) {
         this.store = new WriteBehind(store);
+        direct = store;
         verdicts = new StoredVerdicts(this.store);
         pieces = new PiecewiseStore(store, PIECE_BYTES);
     }
@@ -159,14 +160,9 @@ final class StoredResults implements AutoCloseable {
         pieces.put(Bytes.concat(ORDER, Longs.toByteArray(outline)), Longs.toByteArray(work));
     }
 
-    /** Returns the latest progress of a composition of this very task. */
-    Optional<SavedCount> count(byte[] task) {
-        return pieces.getLatest(Bytes.concat(COUNT, task)).map(bytes -> Cbor.read(bytes, SavedCount.class));
-    }
-
-    /** Blocks until it is stored. */
-    void storeCount(byte[] task, SavedCount count) {
-        pieces.put(Bytes.concat(COUNT, task), Cbor.write(count));
+    /** Returns the saves of this very task's composition. */
+    SavedCounts savedCounts(byte[] task) {
+        return new SavedCounts(direct, task);
     }
 
     /** Returns those of some instances, with the hashes of their modules, whose modules were never put. */

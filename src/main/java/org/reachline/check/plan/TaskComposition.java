@@ -31,6 +31,7 @@ final class TaskComposition {
     private final StoredResults results;
     private final Composer composer;
     private final byte[] bytes;
+    private final SavedCounts saves;
     private final PlannedRun run;
     private final CompletableFuture<Optional<SavedCount>> saved;
     private SharedCount counts;
@@ -48,8 +49,9 @@ final class TaskComposition {
         this.bytes = bytes;
         this.run = run;
         this.counts = counts;
+        saves = results.savedCounts(bytes);
         saved = CompletableFuture.supplyAsync(
-                () -> OptionalWork.attempt("a saved composition", () -> results.count(bytes)), readers);
+                () -> OptionalWork.attempt("a saved composition", saves::latest), readers);
     }
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
@@ -64,7 +66,7 @@ final class TaskComposition {
                 task,
                 first
                         ? new CountCheckpoints(
-                                earlier, count -> results.storeCount(bytes, count), results::inBackground)
+                                earlier, saves::add, results::inBackground)
                         : CountCheckpoints.onlyReading(earlier));
         try {
             return composeUnlessOvertaken(task, budget);

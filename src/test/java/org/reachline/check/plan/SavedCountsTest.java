@@ -1,0 +1,61 @@
+package org.reachline.check.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.junit.jupiter.api.Test;
+import org.reachline.compose.SavedCount;
+import org.reachline.platform.store.Store;
+
+final class SavedCountsTest {
+    private static final byte[] TASK = {1, 2, 3};
+
+    /** The last one written comes last. */
+    private final SequencedMap<ByteBuffer, byte[]> values = new LinkedHashMap<>();
+
+    private final Store store = new Store() {
+        @Override
+        public Optional<byte[]> get(byte[] key) {
+            return Optional.ofNullable(values.get(ByteBuffer.wrap(key)));
+        }
+
+        @Override
+        public boolean put(byte[] key, byte[] value) {
+            values.putLast(ByteBuffer.wrap(key), value);
+            return true;
+        }
+    };
+
+    @Test
+    void eachCompositionGoesOnFromTheLastSaveOfTheOneBefore() {
+        for (long life = 0; life < 5; life++) {
+            SavedCounts saves = new SavedCounts(store, TASK);
+            assertThat(saves.latest().map(SavedCount::work).orElse(0L)).isEqualTo(2 * life);
+            saves.add(count(2 * life + 1));
+            saves.add(count(2 * life + 2));
+        }
+
+        assertThat(values).hasSize(3);
+    }
+
+    @Test
+    void anEarlierSaveStandsInForOnesThatAreLost() {
+        SavedCounts saves = new SavedCounts(store, TASK);
+        for (long work = 1; work <= 5; work++) {
+            saves.add(count(work));
+        }
+
+        values.pollLastEntry();
+        assertThat(new SavedCounts(store, TASK).latest()).contains(count(4));
+        values.pollLastEntry();
+        assertThat(new SavedCounts(store, TASK).latest()).contains(count(3));
+    }
+
+    private static SavedCount count(long work) {
+        return new SavedCount(new SavedCount.Order(0, false), work, false, Map.of(), Map.of(), Map.of());
+    }
+}

@@ -91,7 +91,7 @@ class MethodAgreementTest {
         };
         CanonicalTask canonical = CanonicalTask.of(sample.task());
         try {
-            Map<String, Outcome> outcomes = composeUnlessDeclined(CanonicalTask.decode(canonical.bytes()));
+            Map<String, Outcome> outcomes = compositions.of(CanonicalTask.decode(canonical.bytes()));
             outcomes.put(
                     "explored",
                     explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
@@ -107,25 +107,5 @@ class MethodAgreementTest {
         } catch (AssertionError | RuntimeException failure) {
             return Optional.of("seed %d: %s%n%s".formatted(seed, failure, sample.text()));
         }
-    }
-
-    /** Composition declines anytime transitions with a deadline. */
-    private Map<String, Outcome> composeUnlessDeclined(Task task) {
-        try {
-            return compositions.of(task);
-        } catch (NoVerdictException failure) {
-            if (!failure.getMessage().contains("anytime transition") || !hasAnytimeDeadline(task)) {
-                throw failure;
-            }
-            return new HashMap<>();
-        }
-    }
-
-    private static boolean hasAnytimeDeadline(Task task) {
-        return task.model().configurations().stream()
-                .flatMap(configuration -> configuration.transitions().stream())
-                .filter(Transition::anytime)
-                .flatMap(transition -> transition.takes().stream())
-                .anyMatch(Transition.Take::hasDeadline);
     }
 }

@@ -12,10 +12,11 @@ import org.reachline.model.task.CheckOptions;
  * @param lane 0 for the search. The others are compositions. Those after the first have idle cores, on which they count in other ways, or
  *     load the count and begin with other properties.
  * @param seeksOrder whether a composition has time enough to try several orders of its components first
+ * @param afterFailure whether an earlier attempt may have been lost with its node
  */
-public record RunRole(int lane, boolean seeksOrder) {
-    public static final RunRole SEARCH = new RunRole(0, false);
-    public static final RunRole COMPOSITION = new RunRole(1, false);
+public record RunRole(int lane, boolean seeksOrder, boolean afterFailure) {
+    public static final RunRole SEARCH = new RunRole(0, false, false);
+    public static final RunRole COMPOSITION = new RunRole(1, false, false);
     public static final int FURTHER_COMPOSITIONS = 7;
     public static final int LANES = 2 + FURTHER_COMPOSITIONS;
 

@@ -51,7 +51,7 @@ public final class ComposedGraph {
             int moments = reachability.moments(mode);
             boolean waits = mode.dynamics().timed() || task.model.hasAnytimeOrUrgent();
             copyMarkings(task, mode, Kind.ALL, reachability.states(mode));
-            copyMarkings(task, mode, Kind.STUCK, task.stuck(mode, moments));
+            copyMarkings(task, mode, Kind.STUCK, reachability.stuck(mode));
             copyMarkings(task, mode, Kind.AT_REST, waits ? task.settled(mode, moments) : task.stuck(mode, moments));
         }
         if (edgesLeft < 0) {

@@ -50,6 +50,7 @@ final class ComposedSets implements ForwardSets {
     final SetPaths paths;
 
     private final Forest forest;
+    private final Reachability reachability;
     private final CompositionTuning tuning;
     private final List<Share> shares;
     /** With that which lemmas have spared. */
@@ -65,6 +66,7 @@ final class ComposedSets implements ForwardSets {
 
     ComposedSets(SymbolicTask task, Reachability reachability, List<Share> shares, CompositionTuning tuning) {
         this.shares = shares;
+        this.reachability = reachability;
         this.task = task;
         this.tuning = tuning;
         forest = task.forest;
@@ -206,7 +208,7 @@ final class ComposedSets implements ForwardSets {
             case StateFormula.Deadlock _
             when task.model.switches().stream().noneMatch(exit -> exit.urgent() && exit.target() == Switch.OUTSIDE) ->
                 Optional.of(task.modes.stream().anyMatch(mode -> {
-                    int stuck = task.stuck(mode, preimages.moments.in(mode));
+                    int stuck = reachability.stuck(mode);
                     return stuck != preimages.switchingInto(mode, stuck, preimages.moments);
                 }));
             default -> Optional.empty();
@@ -299,7 +301,7 @@ final class ComposedSets implements ForwardSets {
 
     private Witness pathInto(TaskSet states, Goal goal) {
         try (TaskSet own =
-                new TaskSet(task, mode -> mode.index() == goal.configuration() ? states.in(mode) : Forest.EMPTY)) {
+                TaskSet.within(task, task.modes.get(goal.configuration()), states.in(goal.configuration()))) {
             return paths.fromAnEntry(own, goal);
         }
     }

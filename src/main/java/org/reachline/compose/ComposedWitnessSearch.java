@@ -87,6 +87,10 @@ final class ComposedWitnessSearch {
                     addIfReachable(target);
                 }
             }
+            int dead = mode.canMissSteps() ? task.withoutSwitches(mode, reachability.stuck(mode)) : Forest.EMPTY;
+            if (dead != Forest.EMPTY) {
+                ofStates.put(new Goal(Goal.Kind.DEADLOCK, mode.index(), 0), TaskSet.within(task, mode, dead));
+            }
         }
         if (task.seeksStandstill) {
             Standstills.Found standstills = Standstills.of(task, reachability);

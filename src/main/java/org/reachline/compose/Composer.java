@@ -1,8 +1,6 @@
 package org.reachline.compose;
 
 import java.util.List;
-import org.reachline.model.Model;
-import org.reachline.model.Transition;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
@@ -38,25 +36,11 @@ public final class Composer {
 
     /** Does the same, and shares its count with other compositions. */
     public Composition compose(Task task, Budget budget, CountSharing counts) {
-        if (hasAnytimeWithDeadline(task.model())) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.OVER_BUDGET,
-                    "composition does not handle an anytime transition with a finite interval; use --method explore");
-        }
         try {
             return new VariableOrderRace(task, workshop.forAnotherTask(), budget, counts).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());
         }
-    }
-
-    /** The last moment of a wait would then no longer tell whether a state has a step. */
-    static boolean hasAnytimeWithDeadline(Model model) {
-        return model.configurations().stream()
-                .flatMap(configuration -> configuration.transitions().stream())
-                .filter(Transition::anytime)
-                .flatMap(transition -> transition.takes().stream())
-                .anyMatch(Transition.Take::hasDeadline);
     }
 }

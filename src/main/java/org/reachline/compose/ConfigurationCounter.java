@@ -43,7 +43,7 @@ final class ConfigurationCounter {
     static Share of(SymbolicTask task, SymbolicConfiguration mode, Reachability reachability) {
         task.forest.tidy();
         long begun = task.forest.meter.work();
-        Share share = new ConfigurationCounter(task, mode).take(reachability.moments(mode), reachability.states(mode));
+        Share share = new ConfigurationCounter(task, mode).take(reachability.stuck(mode), reachability.states(mode));
         reachability.clusterOf(mode.index()).chargeEdges(task.forest.meter.work() - begun);
         return share;
     }
@@ -59,18 +59,16 @@ final class ConfigurationCounter {
                 share.states(),
                 requireNonNull(share.edges()).add(census.edges.multiply(BigInteger.valueOf(times))),
                 share.neverFired(),
-                census.switchOnly(reachability.moments(mode)));
+                census.switchOnly(reachability.stuck(mode)));
     }
 
-    private boolean switchOnly(int moments) {
-        int stuck = task.stuck(mode, moments);
+    private boolean switchOnly(int stuck) {
         return task.leaving(mode).stream()
                 .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
     }
 
-    private Share take(int moments, int states) {
-        boolean switchOnly = switchOnly(moments);
-
+    private Share take(int stuck, int states) {
+        boolean switchOnly = switchOnly(stuck);
         BigInteger count = task.counter.size(states);
         countEdges(states);
         List<Integer> neverFired = IntStream.range(

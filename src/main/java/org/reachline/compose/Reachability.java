@@ -127,6 +127,23 @@ final class Reachability {
         return known.get();
     }
 
+    /**
+     * Returns moments with just the markings of the states that come to rest with no step on the way. If the configuration {@link
+     * SymbolicConfiguration#canMissSteps}, they are those very states. Call it after {@link #run}. It does not tidy the forest.
+     */
+    int stuck(SymbolicConfiguration mode) {
+        int stuck = task.stuck(mode, moments(mode));
+        if (!mode.canMissSteps()) {
+            return stuck;
+        }
+        for (int latest = stuck; latest != Forest.EMPTY; ) {
+            int earlier = task.images.sources(moments(mode), mode.dynamics().tick(), latest);
+            latest = mode.saturation().blocked(forest.difference(earlier, stuck));
+            stuck = forest.union(stuck, latest);
+        }
+        return forest.intersection(stuck, states(mode));
+    }
+
     /** Returns a number of moments that the task has at least. It may be called from within {@link #run}. */
     BigInteger known() {
         return task.modes.stream()

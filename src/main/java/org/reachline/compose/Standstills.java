@@ -51,7 +51,7 @@ final class Standstills {
     }
 
     private Found find() {
-        if (task.modes.stream().allMatch(mode -> withEdge(mode, idleEnds(mode)) == Forest.EMPTY)) {
+        if (task.modes.stream().allMatch(this::endsInNoStandstill)) {
             return new Found(List.of(), Map.of());
         }
         task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, idleEnds(mode))));
@@ -80,12 +80,18 @@ final class Standstills {
                     sure.close();
                     int own = idleStates(mode);
                     if (own != Forest.EMPTY) {
-                        states.put(goal, new TaskSet(task, each -> each.index() == mode.index() ? own : Forest.EMPTY));
+                        states.put(goal, TaskSet.within(task, mode, own));
                     }
                 }
             }
         }
         return new Found(targets, states);
+    }
+
+    /** The last moment of a wait tells whether a state has an edge, unless steps can be missed. */
+    private boolean endsInNoStandstill(SymbolicConfiguration mode) {
+        int ends = idleEnds(mode);
+        return (mode.canMissSteps() ? ends : withEdge(mode, ends)) == Forest.EMPTY;
     }
 
     private int idleStates(SymbolicConfiguration mode) {
@@ -159,10 +165,6 @@ final class Standstills {
     }
 
     private int withEdge(SymbolicConfiguration mode, int moments) {
-        int dead = mode.saturation().blocked(moments);
-        for (SymbolicSwitch passage : task.leaving(mode)) {
-            dead = without(dead, passage.guard());
-        }
-        return forest.difference(moments, dead);
+        return forest.difference(moments, task.withoutSwitches(mode, mode.saturation().blocked(moments)));
     }
 }

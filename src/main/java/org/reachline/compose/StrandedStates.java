@@ -148,7 +148,7 @@ final class StrandedStates {
             return false;
         }
         Fires none = PathQuestion.noSteps(task.modes.size());
-        try (TaskSet atHub = new TaskSet(task, mode -> mode.index() == hub.index() ? moments.in(mode) : Forest.EMPTY);
+        try (TaskSet atHub = TaskSet.within(task, hub, moments.in(hub));
                 TaskSet leading = new TrapSearch(task, preimages, moments, atHub, none, List.of()).after(moments)) {
             jams.addAll(leading);
             task.modes.forEach(mode -> leading.add(mode, task.start(mode)));

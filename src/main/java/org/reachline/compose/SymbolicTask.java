@@ -172,11 +172,20 @@ final class SymbolicTask {
     }
 
     /**
-     * Returns the moments at rest after which no step ever comes. A transition that is feasible stays so until it is due, so
-     * the states that wait into such a moment have no step either.
+     * Returns the moments at rest after which no step ever comes. Unless the configuration {@link SymbolicConfiguration#canMissSteps}, a
+     * transition that is feasible stays so until it is due, so the states that wait into such a moment have no step either.
      */
     int stuck(SymbolicConfiguration mode, int moments) {
         return mode.saturation().blocked(settled(mode, moments));
+    }
+
+    /** Returns those of some moments in which no switch is open. */
+    int withoutSwitches(SymbolicConfiguration mode, int moments) {
+        int left = moments;
+        for (SymbolicSwitch passage : leaving(mode)) {
+            left = forest.difference(left, images.image(left, passage.guard()));
+        }
+        return left;
     }
 
     /** Returns those of some moments in which a switch that leads outside is open. */

@@ -14,10 +14,14 @@ record Target(Goal goal, IntUnaryOperator select) {
     /** An invariant's filter has a relation for each level above its places. They are kept only if they are this few. */
     private static final long MOST_KEPT_RELATIONS = 200_000;
 
-    /** Returns all goals of a configuration, reachable or not. */
+    /** Returns all goals of a configuration that moments can tell, reachable or not. */
     static List<Target> all(SymbolicTask task, SymbolicConfiguration mode) {
         List<Target> targets = new ArrayList<>();
-        targets.add(new Target(new Goal(Goal.Kind.DEADLOCK, mode.index(), 0), moments -> dead(task, mode, moments)));
+        if (!mode.canMissSteps()) {
+            targets.add(new Target(
+                    new Goal(Goal.Kind.DEADLOCK, mode.index(), 0),
+                    moments -> task.withoutSwitches(mode, task.stuck(mode, moments))));
+        }
         List<Invariant> invariants = mode.configuration().invariants();
         boolean keepsFilters = (long) invariants.size() * mode.layout().levels().size() <= MOST_KEPT_RELATIONS;
         for (int index = 0; index < invariants.size(); index++) {
@@ -42,13 +46,5 @@ record Target(Goal goal, IntUnaryOperator select) {
         try (Relations scratch = new Relations(task.forest)) {
             return task.images.image(moments, new FormulaFilters(mode.layout(), scratch).of(formula));
         }
-    }
-
-    private static int dead(SymbolicTask task, SymbolicConfiguration mode, int moments) {
-        int dead = task.stuck(mode, moments);
-        for (SymbolicSwitch passage : task.leaving(mode)) {
-            dead = task.forest.difference(dead, task.images.image(dead, passage.guard()));
-        }
-        return dead;
     }
 }

@@ -32,6 +32,11 @@ final class TaskSet implements AutoCloseable {
                 task, mode -> mode.index() == moment.mode.index() ? task.forest.singleton(moment.state) : Forest.EMPTY);
     }
 
+    /** Returns one that is empty in all other configurations. */
+    static TaskSet within(SymbolicTask task, SymbolicConfiguration mode, int set) {
+        return new TaskSet(task, each -> each.index() == mode.index() ? set : Forest.EMPTY);
+    }
+
     int in(SymbolicConfiguration mode) {
         return root(mode).get();
     }

@@ -30,18 +30,13 @@ class ComposedSetsTest {
 
     @Test
     void judgesRandomClaimsAsTheDefinitionsDo() {
-        long judged = LongStream.range(0, SEEDS)
-                .parallel()
-                .filter(seed -> isJudgedRight(RandomClaims.task(seed)))
-                .count();
-
-        assertThat(judged).isGreaterThan(SEEDS * 2L / 3);
+        LongStream.range(0, SEEDS).parallel().forEach(seed -> assertJudgedRight(RandomClaims.task(seed)));
         assertThat(memory.usedBytes()).isZero();
     }
 
     @Test
     void judgesRandomRequirementsAsTheDefinitionsDo() {
-        assertThat(LongStream.range(0, SEEDS / 2).parallel()).allMatch(seed -> isJudgedRight(CyclingLines.task(seed)));
+        LongStream.range(0, SEEDS / 2).parallel().forEach(seed -> assertJudgedRight(CyclingLines.task(seed)));
         assertThat(memory.usedBytes()).isZero();
     }
 
@@ -58,7 +53,7 @@ class ComposedSetsTest {
                 """);
 
         assertThat(TimeScale.of(model).unit()).isEqualTo(10);
-        assertThat(LongStream.range(0, 10)).allMatch(seed -> isJudgedRight(RandomClaims.task(model, seed)));
+        LongStream.range(0, 10).forEach(seed -> assertJudgedRight(RandomClaims.task(model, seed)));
     }
 
     @Test
@@ -77,8 +72,7 @@ class ComposedSetsTest {
                 """));
         List<Claim> claims = parsed.properties().stream().map(Property::claim).toList();
 
-        assertThat(isJudgedRight(new Task(parsed.model(), List.of(0), false, claims)))
-                .isTrue();
+        assertJudgedRight(new Task(parsed.model(), List.of(0), false, claims));
     }
 
     @Test
@@ -87,22 +81,18 @@ class ComposedSetsTest {
                 .parallel()
                 .filter(seed -> {
                     Model net = Models.parse(ProcessNets.random(new SplittableRandom(seed)));
-                    return PlainExplorer.tryExplore(Task.of(net), 500).isPresent()
-                            && isJudgedRight(RandomClaims.task(net, seed));
+                    boolean small = PlainExplorer.tryExplore(Task.of(net), 500).isPresent();
+                    if (small) {
+                        assertJudgedRight(RandomClaims.task(net, seed));
+                    }
+                    return small;
                 })
                 .count();
 
         assertThat(judged).isGreaterThan(SEEDS / 8);
     }
 
-    /** Returns false if composition declines the model. */
-    private boolean isJudgedRight(Task task) {
-        try {
-            compositions.of(task).values().forEach(outcome -> PlainVerdicts.assertRight(task, outcome.verdicts()));
-            return true;
-        } catch (NoVerdictException declined) {
-            assertThat(declined).hasMessageContaining("anytime transition with a finite interval");
-            return false;
-        }
+    private void assertJudgedRight(Task task) {
+        compositions.of(task).values().forEach(outcome -> PlainVerdicts.assertRight(task, outcome.verdicts()));
     }
 }

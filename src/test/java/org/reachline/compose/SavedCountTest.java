@@ -84,9 +84,6 @@ class SavedCountTest {
                             : seed % 3 == 1
                                     ? RandomModels.task(seed)
                                     : ScaledModels.tasks(seed).getLast();
-                    if (Composer.hasAnytimeWithDeadline(task.model())) {
-                        return 0;
-                    }
                     Saving first = new Saving(Optional.empty(), 1);
                     Outcomes.assertRight(task, composer.compose(task, first).outcome());
                     for (int index : List.of(first.counts.size() / 2, first.counts.size() - 1)) {
@@ -165,9 +162,7 @@ class SavedCountTest {
                 .parallel()
                 .map(seed -> {
                     Task task = seed % 4 < 2 ? RandomClaims.task(seed) : RandomModels.task(seed);
-                    return Composer.hasAnytimeWithDeadline(task.model())
-                            ? 0
-                            : savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
+                    return savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
                                     .flatMap(count -> count.moments().values().stream())
                                     .filter(moments -> moments.roots().length > 2)
                                     .count();

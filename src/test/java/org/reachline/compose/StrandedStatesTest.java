@@ -97,9 +97,6 @@ class StrandedStatesTest {
         Model model = seed % 3 == 0
                 ? RandomClaims.task(seed).model()
                 : CyclingLines.model(seed).model();
-        if (Composer.hasAnytimeWithDeadline(model)) {
-            return List.of();
-        }
         Interpreter interpreter = new Interpreter(model);
         InterpretedSets listed = new InterpretedSets(interpreter, interpreter.initial());
         SplittableRandom random = new SplittableRandom(seed);

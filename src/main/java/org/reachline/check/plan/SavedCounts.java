@@ -39,10 +39,13 @@ final class SavedCounts {
         pieces = new PiecewiseStore(store, PIECE_BYTES);
     }
 
-    /** Returns the latest whole save. Those that are added from then on count as later. */
-    Optional<SavedCount> latest() {
-        // Most tasks have none, and a search asks many nodes.
-        if (IntStream.range(0, SLOTS).noneMatch(slot -> store.getLatest(key(slot)).isPresent())) {
+    /**
+     * Returns the latest whole save. Those that are added from then on count as later.
+     *
+     * @param likely whether there is reason to expect one. Most tasks have none, and a thorough search asks many nodes.
+     */
+    Optional<SavedCount> latest(boolean likely) {
+        if (!likely && IntStream.range(0, SLOTS).noneMatch(slot -> store.getLatest(key(slot)).isPresent())) {
             return Optional.empty();
         }
         Optional<Numbered> latest = IntStream.range(0, SLOTS)

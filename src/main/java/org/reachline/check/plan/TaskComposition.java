@@ -51,7 +51,7 @@ final class TaskComposition {
         this.counts = counts;
         saves = results.savedCounts(bytes);
         saved = CompletableFuture.supplyAsync(
-                () -> OptionalWork.attempt("a saved composition", saves::latest), readers);
+                () -> OptionalWork.attempt("a saved composition", () -> saves.latest(run.role.afterFailure())), readers);
     }
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */

@@ -173,7 +173,7 @@ final class Run {
 
     /** Returns that of an attempt which starts now. */
     RunRole role() {
-        return new RunRole(lane, composes() && task.race != null && task.race.seeksOrder());
+        return new RunRole(lane, composes() && task.race != null && task.race.seeksOrder(), composes() && retries.any());
     }
 
     Estimate estimate() {

@@ -111,9 +111,8 @@ final class LostEventsTest {
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
             for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
                 Random random = new Random(seed);
-                // Composition declines some anytime transitions, which only the odd seeds have.
                 String text = Pattern.compile("input event")
-                        .matcher(DenseModels.sampleWithChoices(method == CheckOptions.Method.COMPOSE ? 2 * seed : seed)
+                        .matcher(DenseModels.sampleWithChoices(seed)
                                 .text())
                         .replaceAll(_ -> random.nextBoolean() ? "input required event" : "input event");
                 ParsedModel parsed = parse(text);

@@ -34,7 +34,7 @@ final class SavedCountsTest {
     void eachCompositionGoesOnFromTheLastSaveOfTheOneBefore() {
         for (long life = 0; life < 5; life++) {
             SavedCounts saves = new SavedCounts(store, TASK);
-            assertThat(saves.latest().map(SavedCount::work).orElse(0L)).isEqualTo(2 * life);
+            assertThat(saves.latest(false).map(SavedCount::work).orElse(0L)).isEqualTo(2 * life);
             saves.add(count(2 * life + 1));
             saves.add(count(2 * life + 2));
         }
@@ -50,9 +50,32 @@ final class SavedCountsTest {
         }
 
         values.pollLastEntry();
-        assertThat(new SavedCounts(store, TASK).latest()).contains(count(4));
+        assertThat(new SavedCounts(store, TASK).latest(false)).contains(count(4));
         values.pollLastEntry();
-        assertThat(new SavedCounts(store, TASK).latest()).contains(count(3));
+        assertThat(new SavedCounts(store, TASK).latest(false)).contains(count(3));
+    }
+
+    @Test
+    void afterAFailureASaveIsSoughtBeyondTheNodesThatShouldHoldIt() {
+        new SavedCounts(store, TASK).add(count(1));
+        Store rearranged = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return Optional.empty();
+            }
+
+            @Override
+            public Optional<byte[]> search(byte[] key) {
+                return store.get(key);
+            }
+
+            @Override
+            public boolean put(byte[] key, byte[] value) {
+                return false;
+            }
+        };
+
+        assertThat(new SavedCounts(rearranged, TASK).latest(true)).contains(count(1));
     }
 
     private static SavedCount count(long work) {

@@ -80,7 +80,7 @@ final class SharedCountTest {
     @ValueSource(ints = {2, 3, 4, 5, 8})
     void aFurtherCompositionThatFindsNoCountAnswersLikeTheInterpreter(int lane) {
         try (Planner planner = new Planner(store, memory)) {
-            Outcome outcome = Plans.composing(planner, bytes, new RunRole(lane, false))
+            Outcome outcome = Plans.composing(planner, bytes, new RunRole(lane, false, false))
                     .answer()
                     .join()
                     .outcome();
@@ -111,7 +111,7 @@ final class SharedCountTest {
         List<Integer> properties =
                 IntStream.range(0, 2 * RunRole.FURTHER_COMPOSITIONS).boxed().toList();
         List<List<Integer>> orders = IntStream.range(2, RunRole.LANES)
-                .mapToObj(lane -> new RunRole(lane, false).inOrder(properties))
+                .mapToObj(lane -> new RunRole(lane, false, false).inOrder(properties))
                 .toList();
 
         assertThat(orders).allSatisfy(order -> assertThat(order).containsExactlyInAnyOrderElementsOf(properties));
@@ -151,7 +151,7 @@ final class SharedCountTest {
         return new PlannedRun(
                 () -> task,
                 CheckOptions.DEFAULT,
-                new RunRole(lane, false),
+                new RunRole(lane, false, false),
                 LocalExplorer.group(1),
                 _ -> new FakeExploration(1));
     }

@@ -139,7 +139,7 @@ class SharedVerdictsTest {
             TaskRun run = planner.start(
                     task,
                     CheckOptions.DEFAULT,
-                    new RunRole(lane, false),
+                    new RunRole(lane, false, false),
                     LocalExplorer.group(1),
                     _ -> explorer.start(task, CheckOptions.DEFAULT, 1));
             run.takeVerdicts(told);

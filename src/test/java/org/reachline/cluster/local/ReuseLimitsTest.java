@@ -21,6 +21,12 @@ final class ReuseLimitsTest {
     private static final CheckOptions KEEPING_A_COMPOSED_GRAPH =
             new CheckOptions(true, CheckOptions.Method.COMPOSE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
 
+    /** It gathers more tokens than composition allows, so its tasks are left to the search. */
+    private static final String HOPPER = """
+            module Hopper { place sack = 1, scoops, grains
+              transition open : sack -> 3000 * scoops  transition pour : scoops -> 3000 * grains }
+            """;
+
     @TempDir
     Path folder;
 
@@ -39,9 +45,7 @@ final class ReuseLimitsTest {
                 .containsExactlyInAnyOrder("Change", "Bus");
     }
 
-    /** Composition declines the lamp, so the states that are explored measure all work. */
     @Test
-    @KnownIssue(because = "the edited configuration is explored whole", failsWith = "states explored with a warm store")
     void unchangedModulesSaveMostWorkAfterAnEditToATimer() {
         String line = """
                 module Order { place todo = 20, done  anytime transition make : todo -> done }
@@ -72,10 +76,10 @@ final class ReuseLimitsTest {
 
     @Test
     void aNewResponseAcrossSwitchesIsJudgedOnTheKeptGraph() {
-        String shifts = """
+        String shifts = HOPPER + """
                 module Station { place idle = 1, broken
                   anytime transition fail : idle[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
-                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station }
+                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station  instance h : Hopper }
                 initial Day  switch dusk : Day -> Night  switch dawn : Night -> Day when a.idle
                 """;
         check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
@@ -90,10 +94,10 @@ final class ReuseLimitsTest {
             because = "a graph does not tell which of its entries reach a state",
             failsWith = "states explored again")
     void aWaitFromOneOfSeveralEntriesIsJudgedOnTheKeptGraph() {
-        String shifts = """
+        String shifts = HOPPER + """
                 module Station { place idle = 1, broken
                   anytime transition fail : idle[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
-                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station }
+                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station  instance h : Hopper }
                 configuration Setup { instance c : Station }  initial Setup
                 switch early : Setup -> Day  switch late : Setup -> Night  switch dusk : Day -> Night keep a
                 """;

@@ -60,3 +60,5 @@ I also tried tidying the forest before each save, and compressing one part befor
 ## What it does not save
 
 A plain net has no milestones, and saves only a complete count. The three compositions above were of philosophers, whose time goes into their relations, orders and paths, so they gain next to nothing. They now take 5 s.
+
+**The question for separate machines:** twelve node processes on two cores gave the composition half a core, so they could not time it. Does it end within 1.5 times its calm time when its own machine and two others are replaced each minute?

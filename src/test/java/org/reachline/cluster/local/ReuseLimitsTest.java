@@ -79,7 +79,8 @@ final class ReuseLimitsTest {
         String shifts = HOPPER + """
                 module Station { place idle = 1, broken
                   anytime transition fail : idle[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
-                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station  instance h : Hopper }
+                configuration Day { instance a : Station  instance b : Station  instance h : Hopper }
+                configuration Night { instance a : Station  instance h : Hopper }
                 initial Day  switch dusk : Day -> Night  switch dawn : Night -> Day when a.idle
                 """;
         check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);
@@ -97,8 +98,9 @@ final class ReuseLimitsTest {
         String shifts = HOPPER + """
                 module Station { place idle = 1, broken
                   anytime transition fail : idle[1, 2] -> broken  transition mend : broken[4, 5] -> idle }
-                configuration Day { instance a : Station  instance b : Station }  configuration Night { instance a : Station  instance h : Hopper }
-                configuration Setup { instance c : Station }  initial Setup
+                configuration Day { instance a : Station  instance b : Station  instance h : Hopper }
+                configuration Night { instance a : Station  instance h : Hopper }
+                configuration Setup { instance c : Station  instance h : Hopper }  initial Setup
                 switch early : Setup -> Day  switch late : Setup -> Night  switch dusk : Day -> Night keep a
                 """;
         check("data", shifts, KEEPING_AN_EXPLORED_GRAPH, AMPLE_BYTES);

@@ -14,7 +14,7 @@ final class Approach implements AutoCloseable {
     private final Forest forest;
     private final Reachability reachability;
     private final Target target;
-    private final List<List<Forest.Root>> rounds = new ArrayList<>();
+    private final List<TaskSet> rounds = new ArrayList<>();
 
     Approach(SymbolicTask task, Reachability reachability, Target target) {
         this.task = task;
@@ -26,7 +26,7 @@ final class Approach implements AutoCloseable {
     /** Adds a round, and returns whether that reaches a start. */
     boolean widen() {
         forest.tidy();
-        rounds.add(task.holdEach(mode -> {
+        rounds.add(new TaskSet(task, mode -> {
             int ends = rounds.isEmpty() ? meetingGoal(mode) : oneRoundFurther(mode);
             return mode.saturation().closeBackwards(reachability.moments(mode), ends);
         }));
@@ -36,12 +36,12 @@ final class Approach implements AutoCloseable {
     /** Returns those of some moments, reached after so many rounds, that lie on a quickest way to the goal. */
     int onTheWay(int roundsPassed, SymbolicConfiguration mode, int moments) {
         return forest.intersection(
-                moments, rounds.reversed().get(roundsPassed).get(mode.index()).get());
+                moments, rounds.reversed().get(roundsPassed).in(mode));
     }
 
     @Override
     public void close() {
-        rounds.forEach(round -> round.forEach(Forest.Root::close));
+        rounds.forEach(TaskSet::close);
     }
 
     private int meetingGoal(SymbolicConfiguration mode) {
@@ -52,7 +52,7 @@ final class Approach implements AutoCloseable {
 
     private int oneRoundFurther(SymbolicConfiguration mode) {
         int moments = reachability.moments(mode);
-        int near = rounds.getLast().get(mode.index()).get();
+        int near = rounds.getLast().in(mode);
         int further =
                 forest.union(near, task.images.sources(moments, mode.dynamics().tick(), near));
         for (SymbolicSwitch passage : task.leaving(mode)) {
@@ -62,7 +62,7 @@ final class Approach implements AutoCloseable {
                         task.uncross(
                                 passage,
                                 moments,
-                                rounds.getLast().get(passage.target()).get()));
+                                rounds.getLast().in(passage.target())));
             }
         }
         return further;

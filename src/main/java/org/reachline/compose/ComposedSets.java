@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -310,8 +311,11 @@ final class ComposedSets implements ForwardSets {
         return new TaskSet(task, mode -> satisfying(mode, among.in(mode), formulas.get(mode.index())));
     }
 
-    /** One filter for a whole formula would have a relation for each mix of its comparisons' values. */
+    /** Each filter takes a walk over the diagram. One for a whole formula can need too many relations, and its parts are then taken in turn. */
     private int satisfying(SymbolicConfiguration mode, int states, Formula formula) {
+        if (formula.places().skip(1).findAny().isPresent() && FormulaFilters.isCheap(formula)) {
+            return task.filterOnce(mode, states, formula);
+        }
         return switch (formula) {
             case Formula.Not not -> forest.difference(states, satisfying(mode, states, not.operand()));
             case Formula.And and -> {

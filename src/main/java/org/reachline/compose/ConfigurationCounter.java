@@ -64,7 +64,7 @@ final class ConfigurationCounter {
 
     private boolean switchOnly(int stuck) {
         return task.leaving(mode).stream()
-                .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
+                .anyMatch(passage -> task.images.pairsAny(stuck, passage.guard()));
     }
 
     private Share take(int stuck, int states) {

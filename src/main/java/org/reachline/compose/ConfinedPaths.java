@@ -19,11 +19,6 @@ final class ConfinedPaths {
     /** Returns a path into a goal that is not empty, if this much work finds one that a result has room for. */
     static Optional<List<Move>> find(SymbolicTask task, State start, TaskSet through, TaskSet goal, long work) {
         SymbolicConfiguration first = task.modes.get(start.configuration());
-        return find(task, first, first.vectorOf(start), through, goal, work);
-    }
-
-    static Optional<List<Move>> find(
-            SymbolicTask task, SymbolicConfiguration first, int[] start, TaskSet through, TaskSet goal, long work) {
         Forest forest = task.forest;
         Meter meter = forest.meter;
         SymbolicConfiguration last = task.modes.stream()
@@ -36,7 +31,7 @@ final class ConfinedPaths {
         List<Visit> ends = new ArrayList<>();
         try (BestFirstSearch search = new BestFirstSearch(
                 task,
-                List.of(new Visit(first, start, null, 0, Visit.NO_SWITCH)),
+                List.of(new Visit(first, first.vectorOf(start), null, 0, Visit.NO_SWITCH)),
                 visit -> visit.moves < Witness.MAX_MOVES && through.contains(visit)
                         ? ComposedWitnessSearch.rank(visit, distance, novelty, meter)
                         : NOT_EXPANDED,

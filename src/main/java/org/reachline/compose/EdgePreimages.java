@@ -104,10 +104,6 @@ final class EdgePreimages implements AutoCloseable {
         return task.images.sources(among, actions.step(mode), targets.in(mode));
     }
 
-    int withoutSteps(SymbolicConfiguration mode, int among) {
-        return forest.difference(among, steppingInto(mode, among, moments));
-    }
-
     int switchingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
         int sources = Forest.EMPTY;
         for (SymbolicSwitch passage : task.leaving(mode, actions.filter)) {

@@ -21,15 +21,7 @@ final class ForwardRounds implements AutoCloseable {
     private final List<Round> rounds = new ArrayList<>();
 
     /** For each configuration: the moments that a round starts with, and all that steps lead to from them. */
-    private record Round(List<Forest.Root> starts, List<Forest.Root> moments) {
-        int startsOf(int configuration) {
-            return starts.get(configuration).get();
-        }
-
-        int momentsOf(int configuration) {
-            return moments.get(configuration).get();
-        }
-    }
+    private record Round(TaskSet starts, TaskSet moments) {}
 
     ForwardRounds(SymbolicTask task) {
         this.task = task;
@@ -39,36 +31,36 @@ final class ForwardRounds implements AutoCloseable {
     /** Adds a round, which starts with those of its possible starts that {@code choice} keeps. */
     void advance(ToIntBiFunction<SymbolicConfiguration, Integer> choice) {
         forest.tidy();
-        List<Forest.Root> starts =
-                task.holdEach(mode -> choice.applyAsInt(mode, rounds.isEmpty() ? task.start(mode) : nextStarts(mode)));
+        TaskSet starts =
+                new TaskSet(task, mode -> choice.applyAsInt(mode, rounds.isEmpty() ? task.start(mode) : nextStarts(mode)));
         rounds.add(new Round(
                 starts,
-                task.holdEach(
-                        mode -> mode.saturation().close(starts.get(mode.index()).get()))));
+                new TaskSet(task,
+                        mode -> mode.saturation().close(starts.in(mode)))));
     }
 
     /** Returns a path to a target if the last round meets it. No earlier round may meet it, or the path could idle. */
     Optional<Witness> witness(Target target) {
         int met = target.select()
-                .applyAsInt(rounds.getLast().momentsOf(target.goal().configuration()));
+                .applyAsInt(rounds.getLast().moments().in(target.goal().configuration()));
         return met == Forest.EMPTY ? Optional.empty() : Optional.of(walkBack(target.goal(), met));
     }
 
     @Override
     public void close() {
         for (Round round : rounds) {
-            round.starts().forEach(Forest.Root::close);
-            round.moments().forEach(Forest.Root::close);
+            round.starts().close();
+            round.moments().close();
         }
     }
 
     private int nextStarts(SymbolicConfiguration mode) {
         Round last = rounds.getLast();
         int starts =
-                task.images.image(last.momentsOf(mode.index()), mode.dynamics().tick());
+                task.images.image(last.moments().in(mode), mode.dynamics().tick());
         for (SymbolicSwitch passage : task.passages) {
             if (passage.target() == mode.index()) {
-                starts = forest.union(starts, task.cross(passage, last.momentsOf(passage.source())));
+                starts = forest.union(starts, task.cross(passage, last.moments().in(passage.source())));
             }
         }
         return starts;
@@ -81,7 +73,7 @@ final class ForwardRounds implements AutoCloseable {
         for (int index = rounds.size() - 1; ; index--) {
             Round round = rounds.get(index);
             StepRun run =
-                    StepRun.between(task, mode, round.startsOf(mode.index()), round.momentsOf(mode.index()), targets);
+                    StepRun.between(task, mode, round.starts().in(mode), round.moments().in(mode), targets);
             run.steps().reversed().forEach(backward::addFirst);
             int[] start = run.start();
             if (index == 0) {
@@ -89,14 +81,14 @@ final class ForwardRounds implements AutoCloseable {
             }
             Round before = rounds.get(index - 1);
             targets = task.images.sources(
-                    before.momentsOf(mode.index()), mode.dynamics().tick(), forest.singleton(start));
+                    before.moments().in(mode), mode.dynamics().tick(), forest.singleton(start));
             if (targets != Forest.EMPTY) {
                 delayFirst(backward);
                 continue;
             }
             for (SymbolicSwitch passage : task.passages) {
                 if (passage.target() == mode.index()) {
-                    targets = task.uncross(passage, before.momentsOf(passage.source()), forest.singleton(start));
+                    targets = task.uncross(passage, before.moments().in(passage.source()), forest.singleton(start));
                     if (targets != Forest.EMPTY) {
                         backward.addFirst(new Move.Reconfigure(0, passage.index()));
                         mode = task.modes.get(passage.source());

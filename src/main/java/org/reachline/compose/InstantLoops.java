@@ -24,7 +24,7 @@ final class InstantLoops {
             int all = preimages.moments.in(mode);
             // Only an urgent switch keeps a moment without steps from waiting.
             int left = forest.difference(all, task.images.image(all, mode.patient()));
-            return preimages.withoutSteps(mode, forest.difference(left, task.leavable(mode, left)));
+            return mode.saturation().blocked(forest.difference(left, task.leavable(mode, left)));
         })) {
             for (boolean shrank = true; shrank && !caught.isEmpty(); forest.tidy()) {
                 try (TaskSet free =

@@ -27,13 +27,13 @@ final class Reachability {
 
     private final SymbolicTask task;
     private final Forest forest;
-    private final List<Forest.Root> entered;
+    private final TaskSet entered;
 
     /** Those of {@link #entered} that are the task's start, or come from another cluster. */
-    private final List<Forest.Root> entries;
+    private final TaskSet entries;
 
-    private final List<Forest.Root> moments;
-    private final List<Forest.Root> states;
+    private final TaskSet moments;
+    private final TaskSet states;
     private final List<TimeSaturation> closures;
     private final CountHistory history;
     private final CountSaver saver;
@@ -51,7 +51,7 @@ final class Reachability {
     private boolean notesLemmas;
 
     /** Moments that an earlier count has found, until their configuration's first turn takes them in. */
-    private final List<Forest.Root> saved;
+    private final TaskSet saved;
 
     /** For each configuration, how far the earlier count had closed its {@link #saved} moments: see {@link TimeSaturation#resume}. */
     private final ListMultimap<Integer, Forest.Root> doneParts = ArrayListMultimap.create();
@@ -70,9 +70,9 @@ final class Reachability {
         this.task = task;
         forest = task.forest;
         this.history = history;
-        paths = new RetracedPaths(task, history);
-        entered = task.holdEach(task::start);
-        entries = task.holdEach(task::start);
+        paths = new RetracedPaths(task, history, this::work);
+        entered = new TaskSet(task, task::start);
+        entries = new TaskSet(task, task::start);
         clusters = ModeClusters.of(task.model).stream()
                 .sorted(Comparator.comparingInt(cluster -> Collections.min(Lists.transform(cluster, task.turns::rank))))
                 .map(cluster ->
@@ -84,9 +84,9 @@ final class Reachability {
                 clusterPositions[mode.index()] = position;
             }
         }
-        moments = task.holdEach(_ -> Forest.EMPTY);
-        states = task.holdEach(_ -> Forest.EMPTY);
-        saved = task.holdEach(_ -> Forest.EMPTY);
+        moments = new TaskSet(task, _ -> Forest.EMPTY);
+        states = new TaskSet(task, _ -> Forest.EMPTY);
+        saved = new TaskSet(task, _ -> Forest.EMPTY);
         closures = task.modes.stream()
                 .map(mode -> new TimeSaturation(forest, mode.saturation(), milestonesOf(mode)))
                 .toList();
@@ -101,16 +101,20 @@ final class Reachability {
         return clusters.stream().mapToLong(ClusterCount::sparedWork).sum();
     }
 
+    private long work() {
+        return clusters.stream().mapToLong(ClusterCount::work).sum();
+    }
+
     int entries(SymbolicConfiguration mode) {
-        return entries.get(mode.index()).get();
+        return entries.in(mode);
     }
 
     int entered(SymbolicConfiguration mode) {
-        return entered.get(mode.index()).get();
+        return entered.in(mode);
     }
 
     int moments(SymbolicConfiguration mode) {
-        return moments.get(mode.index()).get();
+        return moments.in(mode);
     }
 
     /** Returns the moments that are states of the graph, and not only passed while waiting. Call it after {@link #run}. */
@@ -118,7 +122,7 @@ final class Reachability {
         if (!mode.dynamics().timed()) {
             return moments(mode);
         }
-        Forest.Root known = states.get(mode.index());
+        Forest.Root known = states.root(mode);
         if (known.get() == Forest.EMPTY) {
             known.set(forest.union(
                     entered(mode),
@@ -162,7 +166,7 @@ final class Reachability {
     /** Takes some reachable moments of a configuration, before {@link #run}. */
     void beginWith(SymbolicConfiguration mode, CountSaver.Progress earlier) {
         notesLemmas = false;
-        saved.get(mode.index()).set(earlier.moments());
+        saved.root(mode).set(earlier.moments());
         earlier.doneParts().forEach(part -> doneParts.put(mode.index(), forest.hold(part)));
         paths.noteGap();
     }
@@ -201,7 +205,7 @@ final class Reachability {
 
     private CountSaver.Progress savedProgress(SymbolicConfiguration mode) {
         return new CountSaver.Progress(
-                saved.get(mode.index()).get(),
+                saved.in(mode),
                 doneParts.get(mode.index()).stream().map(Forest.Root::get).toList());
     }
 
@@ -242,14 +246,14 @@ final class Reachability {
             cluster.modes.forEach(mode -> adopt(mode, lemma.moments().applyAsInt(mode)));
         } else {
             cluster.modes.forEach(
-                    mode -> saved.get(mode.index()).add(lemma.moments().applyAsInt(mode)));
+                    mode -> saved.root(mode).add(lemma.moments().applyAsInt(mode)));
             paths.noteGap();
             close(cluster);
         }
     }
 
     private void adopt(SymbolicConfiguration mode, int closed) {
-        moments.get(mode.index()).add(closed);
+        moments.root(mode).add(closed);
         history.add(mode, moments(mode));
         paths.noteGap();
     }
@@ -268,7 +272,7 @@ final class Reachability {
     }
 
     private int seeds(SymbolicConfiguration mode) {
-        return forest.union(entered(mode), saved.get(mode.index()).get());
+        return forest.union(entered(mode), saved.in(mode));
     }
 
     /** Searches from the start for the sake of a history, and stops after about this much work. */
@@ -298,17 +302,16 @@ final class Reachability {
         Reachability again = new Reachability(task, history, CountSaver.none());
         search.accept(again);
         Stream.of(again.entered, again.entries, again.moments, again.states, again.saved)
-                .flatMap(List::stream)
-                .forEach(Forest.Root::close);
+.forEach(TaskSet::close);
     }
 
     private void passOn(SymbolicConfiguration mode, Predicate<SymbolicSwitch> taken) {
         for (SymbolicSwitch passage : task.leaving(mode)) {
             if (passage.carry().isPresent() && taken.test(passage)) {
                 int arriving = task.cross(passage, moments(mode));
-                entered.get(passage.target()).add(arriving);
+                entered.add(task.modes.get(passage.target()), arriving);
                 if (leavesCluster(passage)) {
-                    entries.get(passage.target()).add(arriving);
+                    entries.add(task.modes.get(passage.target()), arriving);
                     reviewDue(clusterPositions[passage.target()]);
                 }
             }
@@ -321,9 +324,9 @@ final class Reachability {
         if (earlier.doneParts().isEmpty()) {
             return false;
         }
-        saved.get(mode.index()).set(Forest.EMPTY);
+        saved.root(mode).set(Forest.EMPTY);
         doneParts.removeAll(mode.index()).forEach(Forest.Root::close);
-        moments.get(mode.index())
+        moments.root(mode)
                 .add(closures.get(mode.index())
                         .resume(
                                 earlier.moments(),
@@ -342,7 +345,7 @@ final class Reachability {
         int arriving = news.stream()
                 .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
                 .reduce(seeds(mode), forest::union);
-        saved.get(mode.index()).set(Forest.EMPTY);
+        saved.root(mode).set(Forest.EMPTY);
         int known = moments(mode);
         if (forest.difference(arriving, known) == Forest.EMPTY) {
             return resumed;
@@ -352,7 +355,7 @@ final class Reachability {
             milestones.add(forest.union(known, arriving));
         }
         int instant = forest.union(known, mode.saturation().close(arriving));
-        moments.get(mode.index())
+        moments.root(mode)
                 .set(closures.get(mode.index())
                         .close(instant, known, mode.dynamics().tick()));
         history.add(mode, moments(mode));

@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import com.google.common.math.LongMath;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -15,15 +16,20 @@ final class RetracedPaths {
     private static final int FIRST_THRIFT = 8;
 
     private final SymbolicTask task;
+    private final LongSupplier countWork;
     private CountHistory coarse;
     private boolean coarseHasGaps;
-    private boolean hasAimed;
+    private CountHistory aimed;
+    private long aimedWork;
     private CountHistory fine;
     private long recountWork = FIRST_RECOUNT_WORK;
     /** Divides the work for the coarse history. Each failure doubles it. */
     private long thrift = FIRST_THRIFT;
 
-    RetracedPaths(SymbolicTask task, CountHistory coarse) {
+    /** {@code countWork} gives what the whole count costs without the store. */
+    RetracedPaths(SymbolicTask task, CountHistory coarse, LongSupplier countWork) {
+        this.countWork = countWork;
+        aimed = new CountHistory(task.forest, false);
         this.task = task;
         this.coarse = coarse;
         fine = new CountHistory(task.forest, true);
@@ -55,18 +61,21 @@ final class RetracedPaths {
         return findByAiming(goal, exact, work).or(() -> findByRecounting(goal, exact, work));
     }
 
-    /** Stored states mostly need one path, for a changed property. So the first count makes for its goal, and serves no other. */
+    /**
+     * Stored states mostly need paths into one product, which an edit has broken. So a count makes for its goal, and serves the next goals
+     * that it meets. Once such counts have cost half of a whole one, that is made instead.
+     */
     private Optional<Visit> findByAiming(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
-        if (!coarseHasGaps || hasAimed) {
-            return Optional.empty();
-        }
-        hasAimed = true;
-        try (CountHistory aimed = new CountHistory(task.forest, false)) {
+        if (coarseHasGaps && !aimed.meets(task, goal) && 2 * aimedWork <= countWork.getAsLong()) {
+            long begun = task.forest.meter.work();
+            aimed.close();
+            aimed = new CountHistory(task.forest, false);
             task.trace(() -> Reachability.recountTowards(task, aimed, goal));
-            return aimed.meets(task, goal)
-                    ? CountRetracer.find(task, aimed, goal, exact, work / FIRST_THRIFT)
-                    : Optional.empty();
+            aimedWork += task.forest.meter.work() - begun;
         }
+        return aimed.meets(task, goal)
+                ? CountRetracer.find(task, aimed, goal, exact, work / FIRST_THRIFT)
+                : Optional.empty();
     }
 
     private Optional<Visit> findByRecounting(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
@@ -83,6 +92,8 @@ final class RetracedPaths {
         }
         if (coarseHasGaps && !fine.meets(task, goal)) {
             coarseHasGaps = false;
+            aimed.close();
+            aimed = new CountHistory(task.forest, false);
             coarse.close();
             coarse = new CountHistory(task.forest, false);
             task.trace(() -> Reachability.recount(task, coarse, Long.MAX_VALUE));

@@ -20,10 +20,10 @@ final class Standstills {
     private final Reachability reachability;
 
     /** For each configuration, the moments from which no way to such a step is known. They only shrink. */
-    private final List<Forest.Root> idle;
+    private final TaskSet idle;
 
     /** Those that were taken out of {@link #idle}. */
-    private final List<Forest.Root> escaped;
+    private final TaskSet escaped;
 
     /**
      * Each configuration that has a standstill is in one of the two.
@@ -36,17 +36,15 @@ final class Standstills {
         this.task = task;
         this.reachability = reachability;
         forest = task.forest;
-        idle = task.holdEach(_ -> Forest.EMPTY);
-        escaped = task.holdEach(_ -> Forest.EMPTY);
+        idle = new TaskSet(task, _ -> Forest.EMPTY);
+        escaped = new TaskSet(task, _ -> Forest.EMPTY);
     }
 
     static Found of(SymbolicTask task, Reachability reachability) {
         Standstills standstills = new Standstills(task, reachability);
-        try {
+        try (TaskSet _ = standstills.idle;
+                TaskSet _ = standstills.escaped) {
             return standstills.find();
-        } finally {
-            standstills.idle.forEach(Forest.Root::close);
-            standstills.escaped.forEach(Forest.Root::close);
         }
     }
 
@@ -54,7 +52,7 @@ final class Standstills {
         if (task.modes.stream().allMatch(this::endsInNoStandstill)) {
             return new Found(List.of(), Map.of());
         }
-        task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, idleEnds(mode))));
+        task.modes.forEach(mode -> idle.root(mode).set(waitingInto(mode, idleEnds(mode))));
         boolean shrank = true;
         while (shrank) {
             shrank = false;
@@ -71,7 +69,7 @@ final class Standstills {
             if (idleWithEdge(mode) != Forest.EMPTY) {
                 Goal goal = new Goal(Goal.Kind.STANDSTILL, mode.index(), 0);
                 Forest.Root sure = forest.hold(task.closure(
-                        escaped.get(mode.index()).get(),
+                        escaped.in(mode),
                         moments -> task.images.image(moments, mode.dynamics().tick())));
                 sure.set(forest.difference(idleWithEdge(mode), sure.get()));
                 if (sure.get() != Forest.EMPTY) {
@@ -97,11 +95,11 @@ final class Standstills {
     private int idleStates(SymbolicConfiguration mode) {
         int waiting = waitingInto(mode, idleWithEdge(mode));
         return forest.intersection(
-                forest.intersection(waiting, idle.get(mode.index()).get()), reachability.states(mode));
+                forest.intersection(waiting, idle.in(mode)), reachability.states(mode));
     }
 
     private int idleWithEdge(SymbolicConfiguration mode) {
-        return withEdge(mode, idle.get(mode.index()).get());
+        return withEdge(mode, idle.in(mode));
     }
 
     /** Returns the last moments of the states without a step that falls due, unless a switch leads out to movement. */
@@ -134,15 +132,15 @@ final class Standstills {
         if (passage.carry().isEmpty()) {
             return false;
         }
-        Forest.Root source = idle.get(passage.source());
+        int source = idle.in(passage.source());
         int moving = forest.difference(
-                task.cross(passage, source.get()), idle.get(passage.target()).get());
-        return remove(task.modes.get(passage.source()), task.uncross(passage, source.get(), moving));
+                task.cross(passage, source), idle.in(passage.target()));
+        return remove(task.modes.get(passage.source()), task.uncross(passage, source, moving));
     }
 
     /** Likewise for the steps of idle moments, which are those of anytime transitions. */
     private boolean removeEscapesByStep(SymbolicConfiguration mode) {
-        int moments = idle.get(mode.index()).get();
+        int moments = idle.in(mode);
         int moving =
                 forest.difference(task.images.image(moments, mode.dynamics().step()), moments);
         return remove(mode, task.images.sources(moments, mode.dynamics().step(), moving));
@@ -150,9 +148,8 @@ final class Standstills {
 
     private boolean remove(SymbolicConfiguration mode, int escapes) {
         int escaping = waitingInto(mode, escapes);
-        Forest.Root moments = idle.get(mode.index());
-        moments.set(forest.difference(moments.get(), escaping));
-        escaped.get(mode.index()).add(escaping);
+        idle.remove(mode, escaping);
+        escaped.add(mode, escaping);
         return escaping != Forest.EMPTY;
     }
 

@@ -3,7 +3,6 @@ package org.reachline.compose;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +11,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Counter;
@@ -179,6 +177,13 @@ final class SymbolicTask {
         return mode.saturation().blocked(settled(mode, moments));
     }
 
+    /** Returns those of some moments in which a formula holds, with a filter that is not kept. */
+    int filterOnce(SymbolicConfiguration mode, int moments, Formula formula) {
+        try (Relations scratch = new Relations(forest)) {
+            return images.image(moments, new FormulaFilters(mode.layout(), scratch).of(formula));
+        }
+    }
+
     /** Returns those of some moments in which no switch is open. */
     int withoutSwitches(SymbolicConfiguration mode, int moments) {
         int left = moments;
@@ -252,12 +257,5 @@ final class SymbolicTask {
             forest.tidy();
             return grew;
         });
-    }
-
-    /** Returns a root for each configuration, or holds none if the function throws. It must not tidy the forest. */
-    List<Forest.Root> holdEach(ToIntFunction<SymbolicConfiguration> set) {
-        return Arrays.stream(modes.stream().mapToInt(set).toArray())
-                .mapToObj(forest::hold)
-                .toList();
     }
 }

@@ -3,8 +3,6 @@ package org.reachline.compose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.task.Goal;
@@ -30,7 +28,7 @@ record Target(Goal goal, IntUnaryOperator select) {
                     new Goal(Goal.Kind.INVARIANT, mode.index(), index),
                     moments -> keepsFilters
                             ? task.images.image(moments, mode.filters().of(broken))
-                            : filterOnce(task, mode, moments, broken)));
+                            : task.filterOnce(mode, moments, broken)));
         }
         for (SymbolicSwitch passage : task.leaving(mode)) {
             if (passage.carry().isEmpty()) {
@@ -40,11 +38,5 @@ record Target(Goal goal, IntUnaryOperator select) {
             }
         }
         return targets;
-    }
-
-    private static int filterOnce(SymbolicTask task, SymbolicConfiguration mode, int moments, Formula formula) {
-        try (Relations scratch = new Relations(task.forest)) {
-            return task.images.image(moments, new FormulaFilters(mode.layout(), scratch).of(formula));
-        }
     }
 }

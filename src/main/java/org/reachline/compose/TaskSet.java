@@ -1,6 +1,7 @@
 package org.reachline.compose;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +23,8 @@ final class TaskSet implements AutoCloseable {
     TaskSet(SymbolicTask task, ToIntFunction<SymbolicConfiguration> part) {
         this.task = task;
         Interruption.poll();
-        roots = task.holdEach(part);
+        // No root is held if the function throws.
+        roots = Arrays.stream(task.modes.stream().mapToInt(part).toArray()).mapToObj(task.forest::hold).toList();
         bytes = BYTES_PER_ROOT * roots.size();
         task.forest.meter.allocate(bytes);
     }

@@ -177,7 +177,7 @@ final class TrapSearch {
                 passage.index(),
                 passage.carry().isPresent()
                         && all.moves().takesSwitch(passage.index())
-                        && taking(passage, moments) != Forest.EMPTY));
+                        && isTaken(passage, moments)));
         return switches;
     }
 
@@ -254,6 +254,12 @@ final class TrapSearch {
                         ? task.images.image(running, mode.patient())
                         : forest.union(
                                 all.unitBefore(mode, running, open.in(mode)), all.steppingInto(mode, running, open)));
+    }
+
+    private boolean isTaken(SymbolicSwitch passage, TaskSet moments) {
+        return isWhollyOpen(passage.target())
+                ? task.images.pairsAny(moments.in(passage.source()), passage.guard())
+                : taking(passage, moments) != Forest.EMPTY;
     }
 
     private int taking(SymbolicSwitch passage, TaskSet moments) {

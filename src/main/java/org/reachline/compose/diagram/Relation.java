@@ -18,7 +18,8 @@ public final class Relation {
 
     static final int SOURCES = 1;
     static final int COUNT = 2;
-    static final int OPERATIONS = 3;
+    static final int PAIRS_NONE = 3;
+    static final int OPERATIONS = 4;
 
     private static final @Nullable Arc[] NOTHING_KNOWN = {};
 

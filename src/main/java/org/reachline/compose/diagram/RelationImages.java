@@ -38,6 +38,28 @@ public final class RelationImages {
         return forest.cache.put(relation.operations + Relation.IMAGE, set, forest.finish(result, set));
     }
 
+    /** Whether the {@link #image} has a vector. It ends at the first that it finds, and makes no nodes. */
+    public boolean pairsAny(int set, Relation relation) {
+        if (relation == Relation.IDENTITY || set <= Forest.UNIT) {
+            return set != Forest.EMPTY;
+        }
+        int operation = relation.operations + Relation.PAIRS_NONE;
+        if (forest.cache.get(operation, set) != ResultCache.MISSING) {
+            return false;
+        }
+        Nodes nodes = forest.nodes;
+        forest.meter.spend(nodes.width(set));
+        for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+            for (Arc arc = relation.arcs(nodes.value(set, edge)); arc != Arc.END; arc = arc.next) {
+                if (pairsAny(nodes.child(set, edge), arc.below)) {
+                    return true;
+                }
+            }
+        }
+        forest.cache.put(operation, set, Forest.EMPTY);
+        return false;
+    }
+
     /** Returns the vectors of a set that the relation pairs with any of the targets. */
     public int sources(int set, Relation relation, int targets) {
         if (relation == Relation.IDENTITY || set == Forest.EMPTY || targets == Forest.EMPTY) {

@@ -21,6 +21,8 @@ import org.reachline.states.markings.PartialFormulas;
  */
 public final class FormulaFilters {
     private static final int BYTES_PER_FILTER = 128;
+    private static final int MOST_CHEAP_PLACES = 256;
+    private static final int MOST_CHEAP_RESTS = 512;
 
     private final List<? extends Level> levels;
     private final Relations relations;
@@ -38,6 +40,29 @@ public final class FormulaFilters {
 
     public Relation of(Formula formula) {
         return at(0, formula, 0);
+    }
+
+    /** Whether a formula's filter is sure to have few relations on each level, and each of them a small formula. */
+    public static boolean isCheap(Formula formula) {
+        return formula.places().limit(MOST_CHEAP_PLACES + 1).count() <= MOST_CHEAP_PLACES
+                && mostRests(formula) <= MOST_CHEAP_RESTS;
+    }
+
+    /** Returns a bound on the different formulas that are left open once some places are filled in. */
+    private static double mostRests(Formula formula) {
+        return switch (formula) {
+            case Formula.Comparison comparison -> comparison.places().count() <= 1 ? 1 : Double.POSITIVE_INFINITY;
+            case Formula.Not not -> mostRests(not.operand());
+            case Formula.And and -> mostRests(and.operands());
+            case Formula.Or or -> mostRests(or.operands());
+        };
+    }
+
+    /** An operand with several places may also be settled before all of them are filled in. */
+    private static double mostRests(List<Formula> operands) {
+        return operands.stream()
+                .mapToDouble(operand -> mostRests(operand) + (operand.places().count() > 1 ? 1 : 0))
+                .reduce(1, (left, right) -> left * right);
     }
 
     /** {@code newBytes} is the size of what the formula does not share with one that is kept already. */

@@ -25,6 +25,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Reading the lemmas on progress](reading-the-lemmas-on-progress.md)
 - [Kept graphs, and stages of a keep group](kept-graphs.md)
 - [Lemmas for clusters of modes](lemmas-for-clusters-of-modes.md)
+- [Composing steps that can be missed](composing-missed-steps.md)
 - [Finding a line's history](a-lines-history.md)
 - [A store that follows its nodes](a-store-that-follows-its-nodes.md)
 - [Choosing between composition and search](choosing-a-method.md)

@@ -35,8 +35,7 @@ final class Approach implements AutoCloseable {
 
     /** Returns those of some moments, reached after so many rounds, that lie on a quickest way to the goal. */
     int onTheWay(int roundsPassed, SymbolicConfiguration mode, int moments) {
-        return forest.intersection(
-                moments, rounds.reversed().get(roundsPassed).in(mode));
+        return forest.intersection(moments, rounds.reversed().get(roundsPassed).in(mode));
     }
 
     @Override
@@ -58,11 +57,7 @@ final class Approach implements AutoCloseable {
         for (SymbolicSwitch passage : task.leaving(mode)) {
             if (passage.carry().isPresent()) {
                 further = forest.union(
-                        further,
-                        task.uncross(
-                                passage,
-                                moments,
-                                rounds.getLast().in(passage.target())));
+                        further, task.uncross(passage, moments, rounds.getLast().in(passage.target())));
             }
         }
         return further;

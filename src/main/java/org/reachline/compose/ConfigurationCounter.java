@@ -63,8 +63,7 @@ final class ConfigurationCounter {
     }
 
     private boolean switchOnly(int stuck) {
-        return task.leaving(mode).stream()
-                .anyMatch(passage -> task.images.pairsAny(stuck, passage.guard()));
+        return task.leaving(mode).stream().anyMatch(passage -> task.images.pairsAny(stuck, passage.guard()));
     }
 
     private Share take(int stuck, int states) {

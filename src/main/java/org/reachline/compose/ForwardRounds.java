@@ -31,12 +31,9 @@ final class ForwardRounds implements AutoCloseable {
     /** Adds a round, which starts with those of its possible starts that {@code choice} keeps. */
     void advance(ToIntBiFunction<SymbolicConfiguration, Integer> choice) {
         forest.tidy();
-        TaskSet starts =
-                new TaskSet(task, mode -> choice.applyAsInt(mode, rounds.isEmpty() ? task.start(mode) : nextStarts(mode)));
-        rounds.add(new Round(
-                starts,
-                new TaskSet(task,
-                        mode -> mode.saturation().close(starts.in(mode)))));
+        TaskSet starts = new TaskSet(
+                task, mode -> choice.applyAsInt(mode, rounds.isEmpty() ? task.start(mode) : nextStarts(mode)));
+        rounds.add(new Round(starts, new TaskSet(task, mode -> mode.saturation().close(starts.in(mode)))));
     }
 
     /** Returns a path to a target if the last round meets it. No earlier round may meet it, or the path could idle. */
@@ -56,8 +53,7 @@ final class ForwardRounds implements AutoCloseable {
 
     private int nextStarts(SymbolicConfiguration mode) {
         Round last = rounds.getLast();
-        int starts =
-                task.images.image(last.moments().in(mode), mode.dynamics().tick());
+        int starts = task.images.image(last.moments().in(mode), mode.dynamics().tick());
         for (SymbolicSwitch passage : task.passages) {
             if (passage.target() == mode.index()) {
                 starts = forest.union(starts, task.cross(passage, last.moments().in(passage.source())));
@@ -72,8 +68,8 @@ final class ForwardRounds implements AutoCloseable {
         int targets = met;
         for (int index = rounds.size() - 1; ; index--) {
             Round round = rounds.get(index);
-            StepRun run =
-                    StepRun.between(task, mode, round.starts().in(mode), round.moments().in(mode), targets);
+            StepRun run = StepRun.between(
+                    task, mode, round.starts().in(mode), round.moments().in(mode), targets);
             run.steps().reversed().forEach(backward::addFirst);
             int[] start = run.start();
             if (index == 0) {

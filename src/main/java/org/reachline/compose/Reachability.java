@@ -245,8 +245,7 @@ final class Reachability {
             cluster.noteLemma(forest, lemma.entries(), lemma.moments());
             cluster.modes.forEach(mode -> adopt(mode, lemma.moments().applyAsInt(mode)));
         } else {
-            cluster.modes.forEach(
-                    mode -> saved.root(mode).add(lemma.moments().applyAsInt(mode)));
+            cluster.modes.forEach(mode -> saved.root(mode).add(lemma.moments().applyAsInt(mode)));
             paths.noteGap();
             close(cluster);
         }
@@ -302,7 +301,7 @@ final class Reachability {
         Reachability again = new Reachability(task, history, CountSaver.none());
         search.accept(again);
         Stream.of(again.entered, again.entries, again.moments, again.states, again.saved)
-.forEach(TaskSet::close);
+                .forEach(TaskSet::close);
     }
 
     private void passOn(SymbolicConfiguration mode, Predicate<SymbolicSwitch> taken) {

@@ -94,8 +94,7 @@ final class Standstills {
 
     private int idleStates(SymbolicConfiguration mode) {
         int waiting = waitingInto(mode, idleWithEdge(mode));
-        return forest.intersection(
-                forest.intersection(waiting, idle.in(mode)), reachability.states(mode));
+        return forest.intersection(forest.intersection(waiting, idle.in(mode)), reachability.states(mode));
     }
 
     private int idleWithEdge(SymbolicConfiguration mode) {
@@ -133,8 +132,7 @@ final class Standstills {
             return false;
         }
         int source = idle.in(passage.source());
-        int moving = forest.difference(
-                task.cross(passage, source), idle.in(passage.target()));
+        int moving = forest.difference(task.cross(passage, source), idle.in(passage.target()));
         return remove(task.modes.get(passage.source()), task.uncross(passage, source, moving));
     }
 
@@ -162,6 +160,7 @@ final class Standstills {
     }
 
     private int withEdge(SymbolicConfiguration mode, int moments) {
-        return forest.difference(moments, task.withoutSwitches(mode, mode.saturation().blocked(moments)));
+        return forest.difference(
+                moments, task.withoutSwitches(mode, mode.saturation().blocked(moments)));
     }
 }

@@ -24,7 +24,9 @@ final class TaskSet implements AutoCloseable {
         this.task = task;
         Interruption.poll();
         // No root is held if the function throws.
-        roots = Arrays.stream(task.modes.stream().mapToInt(part).toArray()).mapToObj(task.forest::hold).toList();
+        roots = Arrays.stream(task.modes.stream().mapToInt(part).toArray())
+                .mapToObj(task.forest::hold)
+                .toList();
         bytes = BYTES_PER_ROOT * roots.size();
         task.forest.meter.allocate(bytes);
     }

@@ -175,9 +175,7 @@ final class TrapSearch {
         BitSet switches = new BitSet();
         task.passages.forEach(passage -> switches.set(
                 passage.index(),
-                passage.carry().isPresent()
-                        && all.moves().takesSwitch(passage.index())
-                        && isTaken(passage, moments)));
+                passage.carry().isPresent() && all.moves().takesSwitch(passage.index()) && isTaken(passage, moments)));
         return switches;
     }
 

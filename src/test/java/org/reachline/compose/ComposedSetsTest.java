@@ -13,7 +13,6 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.TimeScale;
-import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.testing.CyclingLines;

@@ -24,7 +24,8 @@ final class MissedStepsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 100);
     private static final int MOST_STATES = 300;
     private static final List<String> PLACES = List.of("a", "b", "c");
-    private static final List<String> WINDOWS = List.of("[0, 0]", "[0, 1]", "[1, 1]", "[1, 3]", "[2, 2]", "[2, inf]", "");
+    private static final List<String> WINDOWS =
+            List.of("[0, 0]", "[0, 1]", "[1, 1]", "[1, 3]", "[2, 2]", "[2, inf]", "");
 
     private final Compositions compositions = new Compositions(new MemoryPool(1 << 30));
 
@@ -92,7 +93,9 @@ final class MissedStepsTest {
                                         dice.chance(0.3) ? "urgent" : "",
                                         dice.of(PLACES),
                                         dice.chance(0.7) ? "keep x" : "")
-                        + (dice.chance(0.6) ? "switch back : D -> C when x.%s keep x\n".formatted(dice.of(PLACES)) : "");
+                        + (dice.chance(0.6)
+                                ? "switch back : D -> C when x.%s keep x\n".formatted(dice.of(PLACES))
+                                : "");
         return (dice.chance(0.25) ? "firing concurrent\n" : "")
                 + (dice.chance(0.3) ? "timing earliest\n" : "")
                 + module("X", dice)

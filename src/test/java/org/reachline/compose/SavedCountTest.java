@@ -163,9 +163,9 @@ class SavedCountTest {
                 .map(seed -> {
                     Task task = seed % 4 < 2 ? RandomClaims.task(seed) : RandomModels.task(seed);
                     return savesUntilTheRightAnswer(seed % 2 == 0 ? fine : composer, task, new Dice(seed)).stream()
-                                    .flatMap(count -> count.moments().values().stream())
-                                    .filter(moments -> moments.roots().length > 2)
-                                    .count();
+                            .flatMap(count -> count.moments().values().stream())
+                            .filter(moments -> moments.roots().length > 2)
+                            .count();
                 })
                 .sum();
 

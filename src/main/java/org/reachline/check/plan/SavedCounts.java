@@ -20,10 +20,10 @@ import org.reachline.platform.store.StoreUnreachableException;
  */
 final class SavedCounts {
     private static final byte[] KIND = "count 2 ".getBytes(StandardCharsets.US_ASCII);
-    private static final int SLOTS = 3;
+    private static final int SLOTS = 4;
 
-    /** Fewer pieces are less likely to lose one. */
-    private static final int PIECE_BYTES = 8 << 20;
+    /** The loss of three nodes in seven takes one piece in seven, so there should be few. It is near the most that the store takes. */
+    private static final int PIECE_BYTES = 24 << 20;
 
     private final Store store;
     private final Store pieces;
@@ -45,7 +45,9 @@ final class SavedCounts {
      * @param likely whether there is reason to expect one. Most tasks have none, and a thorough search asks many nodes.
      */
     Optional<SavedCount> latest(boolean likely) {
-        if (!likely && IntStream.range(0, SLOTS).noneMatch(slot -> store.getLatest(key(slot)).isPresent())) {
+        if (!likely
+                && IntStream.range(0, SLOTS)
+                        .noneMatch(slot -> store.getLatest(key(slot)).isPresent())) {
             return Optional.empty();
         }
         Optional<Numbered> latest = IntStream.range(0, SLOTS)

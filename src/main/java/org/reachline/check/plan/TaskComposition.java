@@ -51,7 +51,8 @@ final class TaskComposition {
         this.counts = counts;
         saves = results.savedCounts(bytes);
         saved = CompletableFuture.supplyAsync(
-                () -> OptionalWork.attempt("a saved composition", () -> saves.latest(run.role.afterFailure())), readers);
+                () -> OptionalWork.attempt("a saved composition", () -> saves.latest(run.role.afterFailure())),
+                readers);
     }
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
@@ -65,8 +66,7 @@ final class TaskComposition {
         Budget budget = run.beginComposing(
                 task,
                 first
-                        ? new CountCheckpoints(
-                                earlier, saves::add, results::inBackground)
+                        ? new CountCheckpoints(earlier, saves::add, results::inBackground)
                         : CountCheckpoints.onlyReading(earlier));
         try {
             return composeUnlessOvertaken(task, budget);

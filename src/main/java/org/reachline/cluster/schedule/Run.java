@@ -173,7 +173,8 @@ final class Run {
 
     /** Returns that of an attempt which starts now. */
     RunRole role() {
-        return new RunRole(lane, composes() && task.race != null && task.race.seeksOrder(), composes() && retries.any());
+        return new RunRole(
+                lane, composes() && task.race != null && task.race.seeksOrder(), composes() && retries.any());
     }
 
     Estimate estimate() {

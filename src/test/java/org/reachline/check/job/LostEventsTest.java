@@ -112,8 +112,7 @@ final class LostEventsTest {
             for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
                 Random random = new Random(seed);
                 String text = Pattern.compile("input event")
-                        .matcher(DenseModels.sampleWithChoices(seed)
-                                .text())
+                        .matcher(DenseModels.sampleWithChoices(seed).text())
                         .replaceAll(_ -> random.nextBoolean() ? "input required event" : "input event");
                 ParsedModel parsed = parse(text);
                 if (parsed.requiredEvents().isEmpty()

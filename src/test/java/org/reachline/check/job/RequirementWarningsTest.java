@@ -144,8 +144,7 @@ final class RequirementWarningsTest {
         List<String> seen = new ArrayList<>();
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
             for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-                String plain = DenseModels.sampleWithChoices(seed)
-                        .text();
+                String plain = DenseModels.sampleWithChoices(seed).text();
                 Model model = Models.parse(plain);
                 if (PlainExplorer.tryExplore(Task.of(model), 1_000).isEmpty()) {
                     continue;

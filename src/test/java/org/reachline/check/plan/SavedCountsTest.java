@@ -39,7 +39,7 @@ final class SavedCountsTest {
             saves.add(count(2 * life + 2));
         }
 
-        assertThat(values).hasSize(3);
+        assertThat(values).hasSize(4);
     }
 
     @Test

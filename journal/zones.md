@@ -265,3 +265,8 @@ It is now also sought where a search may have turned. An export of that line is 
 Two free cycles beside ovens of 60, 600 and 6,000 take 1.7, 13 and over 20.
 
 The watchdog of 2,000,000 units still costs more than in 0.6.0: 16.6, 19.1 and 20.5 s of processor time, against 14.4, 14.3 and 14.7 s, run alternately. Exploring and composing alone are each a fifth to a third slower, in single runs. The cause was not found.
+
+## Two questions for borrowed machines
+
+On one quiet machine of 32 cores: how many of the 206 models are counted in a minute, and what do the prototype and the threads take on the hardware on which we miss our targets?
+On 64 cores in separate machines: what does a spread zone cost where nothing else runs, and at what rate does the full line of modes grow?

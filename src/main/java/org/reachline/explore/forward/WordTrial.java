@@ -2,13 +2,8 @@ package org.reachline.explore.forward;
 
 import java.util.Arrays;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.EncodingTrial;
-import org.reachline.explore.shard.ShardMap;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.states.graph.OutgrownException;
 
 /**
  * Tells whether a search of sets should start again as words. A state costs words about the same all through a search, so a short one
@@ -50,9 +45,6 @@ final class WordTrial implements EncodingTrial {
     /** With fewer, as in lines of vehicles, letters hold a word or two. Words then gain nothing, for three times the processor time. */
     private static final int FEWEST_STATES_PER_MARKING = 32;
 
-    /** The search has the first claim on the memory. The trial takes a quarter of the room up to this much, and ends when that gets short. */
-    private static final long MOST_BYTES = 64 << 20;
-
     private static final int FEWEST_THREADS = 8;
 
     /** On fewer, sets still gain from each node, and leave more processor time to other tasks. */
@@ -64,17 +56,13 @@ final class WordTrial implements EncodingTrial {
     private static final int GROWTH_OF_FRONTIER = 2;
 
     private final SetEncoding present;
-    private final Function<MemoryPool, WordShards> newShards;
-    private final MemoryAccount memory;
+    private final TrialSearch<WordShards> search;
     private final long portion;
 
     /** Whether words have run out of memory before. They then win only against thin sets. */
     private final boolean secondTurn;
 
     private final long bytesPerNode;
-
-    private @Nullable WordShards shards;
-    private boolean over;
 
     private long setWork;
     private long setStates;
@@ -86,11 +74,10 @@ final class WordTrial implements EncodingTrial {
 
     WordTrial(SetEncoding present, Function<MemoryPool, WordShards> newShards, int portion, MemoryPool pool) {
         this.present = present;
-        this.newShards = newShards;
         this.portion = portion;
         secondTurn = present.turns() > 0;
         bytesPerNode = pool.surelyGrantedBytes();
-        memory = new MemoryAccount(pool);
+        search = new TrialSearch<>(newShards, pool);
     }
 
     @Override
@@ -99,26 +86,15 @@ final class WordTrial implements EncodingTrial {
         setStates = searchStates;
         boolean mayWin = isThin(LEAST_WORK_PER_STATE)
                 || (mostThreads >= FEWEST_THREADS && winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE));
-        if (memory.roomBytes() < memory.heldBytes()) {
-            close();
-        }
-        if (over || !mayWin || work * SEARCH_PER_TRIAL >= setWork) {
+        if (search.isOver() || !mayWin || work * SEARCH_PER_TRIAL >= setWork) {
             return false;
         }
-        try {
-            if (shards == null) {
-                memory.take(Math.clamp(memory.roomBytes() / 4, 0, MOST_BYTES));
-                shards = newShards.apply(new MemoryPool(memory.heldBytes()));
-                shards.assign(ShardMap.even(new byte[0], 1), 0);
-                shards.addEntries();
-            }
-            shards.expand();
-        } catch (OutgrownException | NoVerdictException _) {
-            // Either words need far more memory than usual, or the search will meet the same by itself.
-            states = 0;
-            close();
-            return false;
-        }
+        boolean stepped = search.step(this::note);
+        states = stepped ? states : 0;
+        return stepped;
+    }
+
+    private void note(WordShards shards) {
         work += shards.takeWork();
         states = Arrays.stream(shards.states()).sum();
         markings = shards.markings();
@@ -128,7 +104,6 @@ final class WordTrial implements EncodingTrial {
                 || (work > portion && isThin((double) MARGIN_WITHOUT_ROOM * work / states))) {
             close();
         }
-        return true;
     }
 
     @Override
@@ -164,12 +139,7 @@ final class WordTrial implements EncodingTrial {
 
     @Override
     public void close() {
-        over = true;
-        if (shards != null) {
-            shards.close();
-            shards = null;
-        }
-        memory.close();
+        search.close();
     }
 
     @Override

@@ -2,14 +2,9 @@ package org.reachline.explore.forward;
 
 import com.google.common.math.LongMath;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.EncodingTrial;
-import org.reachline.explore.shard.ShardMap;
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.graph.OutgrownException;
 
 /**
  * Tells whether a search should start again with zones, although its nets spoke against them. It searches with zones, in the same order, on a
@@ -30,16 +25,10 @@ final class ZoneTrial implements EncodingTrial {
     /** Zones of short timers hold fewer states for their work. They must not win against a search that was merely held up. */
     private static final int LEAST_STATES_PER_WORK = 300;
 
-    /** The search has the first claim on the memory. The trial takes a quarter of the room up to this much, and ends when that gets short. */
-    private static final long MOST_BYTES = 64 << 20;
-
     private final byte[] encoding;
-    private final Function<MemoryPool, ClockSetShards> newShards;
-    private final MemoryAccount memory;
+    private final TrialSearch<ClockSetShards> search;
     private final long portion;
 
-    private @Nullable ClockSetShards shards;
-    private boolean over;
     private long searchStates;
     private long silentWork;
     private long work;
@@ -51,9 +40,8 @@ final class ZoneTrial implements EncodingTrial {
 
     ZoneTrial(byte[] encoding, Function<MemoryPool, ClockSetShards> newShards, int portion, MemoryPool pool) {
         this.encoding = encoding;
-        this.newShards = newShards;
         this.portion = portion;
-        memory = new MemoryAccount(pool);
+        search = new TrialSearch<>(newShards, pool);
     }
 
     @Override
@@ -65,29 +53,14 @@ final class ZoneTrial implements EncodingTrial {
     public boolean advance(long reportedWork, long statesOfSearch, int mostThreads) {
         long searchWork = reportedWork + silentWork;
         searchStates = statesOfSearch;
-        if (memory.roomBytes() < memory.heldBytes()) {
-            close();
-        }
-        if (over || searchWork < LEAST_SEARCH_WORK * portion || work * SEARCH_PER_TRIAL >= searchWork) {
+        if (search.isOver() || searchWork < LEAST_SEARCH_WORK * portion || work * SEARCH_PER_TRIAL >= searchWork) {
             return false;
         }
-        try {
-            if (shards == null) {
-                memory.take(Math.clamp(memory.roomBytes() / 4, 0, MOST_BYTES));
-                shards = newShards.apply(new MemoryPool(memory.heldBytes()));
-                shards.assign(ShardMap.even(new byte[0], 1), 0);
-                shards.addEntries();
-            }
-            searchOn(shards);
-        } catch (OutgrownException | NoVerdictException _) {
-            // Either zones need much memory, or the search will meet the same by itself.
-            close();
-        }
+        var _ = search.step(this::note);
         return true;
     }
 
-    private void searchOn(ClockSetShards zones) {
-        zones.expand();
+    private void note(ClockSetShards zones) {
         work += zones.takeWork();
         boolean complete = zones.pendingMarkings() == 0;
         if (complete || work >= 2 * workAtCount) {
@@ -137,12 +110,7 @@ final class ZoneTrial implements EncodingTrial {
 
     @Override
     public void close() {
-        over = true;
-        if (shards != null) {
-            shards.close();
-            shards = null;
-        }
-        memory.close();
+        search.close();
     }
 
     @Override

@@ -25,6 +25,7 @@ public final class LabelledSets {
     private static final long SMALL_MEMO_BYTES = 2 << 20;
 
     private static final long NEGLIGIBLE_MEMO_BYTES = 64 << 10;
+    private static final long NEGLIGIBLE_PLAN_BYTES = 1 << 20;
     private static final long IMAGE_BYTES_PER_ROOT = 16;
     private static final long PAIR_BYTES_PER_ROOT = 4;
 
@@ -245,7 +246,12 @@ public final class LabelledSets {
         images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * ownRoots));
         pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * ownRoots));
         counts.adapt(SMALL_MEMO_BYTES);
-        return sets.garbage(rootCount) > garbage || memosCrowdMemory();
+        return sets.garbage(rootCount) > garbage || memosCrowdMemory() || plansCrowdMemory();
+    }
+
+    /** A line with many modes may have more plans than zones. Those of diagrams are few, and cannot be forgotten beside siblings. */
+    private boolean plansCrowdMemory() {
+        return !areDiagrams() && planBytes() > NEGLIGIBLE_PLAN_BYTES && memory.roomBytes() < planBytes() / 2;
     }
 
     private boolean memosCrowdMemory() {
@@ -256,6 +262,9 @@ public final class LabelledSets {
     /** Frees all sets but the roots. No sibling is in use. */
     public void collect(ClockSets.Roots roots) {
         List<LabelledSets> siblings = family.siblings();
+        if (plansCrowdMemory()) {
+            siblings.forEach(LabelledSets::forgetPlans);
+        }
         crew().run(member -> siblings.get(member).beforeCollection());
         ClockSets.DividedRoots all = (keep, part, parts) -> {
             roots.updatePart(keep, part, parts);
@@ -270,7 +279,7 @@ public final class LabelledSets {
         return kind.planBytes();
     }
 
-    /** Forgets what has been worked out for the layouts, which is done again on demand. It has no sibling. */
+    /** Forgets what has been worked out for the layouts, which is done again on demand. Diagrams have no sibling, and all siblings of zones do the same at once. */
     public void forgetPlans() {
         kind.forgetPlans();
     }

@@ -81,6 +81,6 @@ interface SetKind {
     /** Returns what {@link #forgetPlans} would free. */
     long planBytes();
 
-    /** Forgets what has been worked out for the layouts, which is done again on demand. It has no sibling. */
+    /** See {@link LabelledSets#forgetPlans}. */
     void forgetPlans();
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.CheckOptions.Method;
 import org.reachline.tools.generate.Generator;
+import org.reachline.tools.generate.Milliseconds;
 import org.reachline.tools.generate.family.Family;
 import org.reachline.tools.generate.night.NightManifest;
 
@@ -30,14 +31,16 @@ final class Exercises {
     static List<Exercise> all() {
         return List.of(
                 // The first two load most classes.
-                exercise(line(Family.FIFO, 1e6, 1), explored(2), 6),
-                exercise(Exercises::night, CheckOptions.DEFAULT, 8),
-                exercise(line(Family.PLC, 1e8, 1), explored(2), 6),
+                exercise(line(Family.FIFO, 1e6, 1), explored(2), 5),
+                exercise(Exercises::night, CheckOptions.DEFAULT, 6),
+                exercise(inMilliseconds(Exercises::night), explored(1), 3),
+                exercise(line(Family.PLC, 1e8, 1), explored(2), 4),
+                exercise(inMilliseconds(line(Family.PRESS, 1e8, 1)), explored(2), 3),
                 exercise(line(Family.TRANSFER, 3e6, 1), explored(RELAYING_NODES), 3),
                 exercise(line(Family.SAFETY, 1e7, 2), asWords(), 3),
                 exercise(line(Family.TRANSFER, 1e8, 1), asWords(), 2),
                 exercise(line(Family.PLC, 1e8, 1), asWords(), 2),
-                exercise(line(Family.PALLETS, 1e7, 1), explored(2), 3),
+                exercise(line(Family.PALLETS, 1e7, 1), explored(2), 2),
                 exercise(line(Family.ROTARY, 1e8, 1), composed(), 2),
                 exercise(line(Family.PRESS, 1e7, 1), explored(1), 2),
                 exercise(line(Family.SAFETY, 1e8, 2), composed(), 2),
@@ -65,6 +68,15 @@ final class Exercises {
 
     private static Exercise.Models line(Family family, double states, int modes) {
         return folder -> List.of(Generator.line(family, (long) states, modes, Family.COUNTED_SEED, folder));
+    }
+
+    /** Such models are searched and judged as zones. */
+    private static Exercise.Models inMilliseconds(Exercise.Models inTenths) {
+        return folder -> {
+            List<Path> models = inTenths.writeTo(folder);
+            Milliseconds.rewrite(folder, Family.COUNTED_SEED);
+            return models;
+        };
     }
 
     private static List<Path> night(Path folder) throws IOException {

@@ -1,7 +1,10 @@
 package org.reachline.explore.forward;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +46,26 @@ final class ZoneCostTest {
                 .isLessThanOrEqualTo(allowed);
     }
 
+    /** Each stage of this line has a timer of its own, and so plans of its own. */
+    @Test
+    void aSearchForgetsItsPlansRatherThanRunOutOfMemory() {
+        int stages = 3_000;
+        String line = IntStream.range(0, stages)
+                .mapToObj(stage -> "place p%d  transition t%d : p%d[%d, 9000] -> p%d%n"
+                        .formatted(stage + 1, stage, stage, 1_000 + stage, stage + 1))
+                .collect(joining("", "module Stages { place p0 = 1\n", "} configuration Line { instance s : Stages }"));
+        ClockSetSpace space = new ClockSetSpace(Task.of(Models.parse(line)));
+        long limit = 1 << 29;
+        for (int run = 0; run < 2; run++) {
+            try (MemoryShards shards = start(space, limit)) {
+                while (shards.expand()) {}
+
+                assertThat(LongStream.of(shards.states()).sum()).isEqualTo(stages + 1);
+                limit = shards.memoryBytes() - (1 << 19);
+            }
+        }
+    }
+
     private static String scannedStrokes(String period, int stroke) {
         return """
                 module Scan { output event solve = sample  place waiting = 1
@@ -66,12 +89,17 @@ final class ZoneCostTest {
                 """.formatted(baking * 3 / 40, baking, baking * 3 / 2);
     }
 
+    private static MemoryShards start(ClockSetSpace space, long memoryBytes) {
+        MemoryShards shards = space.newShards(WordEncodings.zones(), new MemoryPool(memoryBytes), 0);
+        shards.assign(ShardMap.even(new byte[0], 1), 0);
+        shards.addEntries();
+        return shards;
+    }
+
     /** Stops once the work has passed a limit. */
     private static long workOf(String text, long most) {
         ClockSetSpace space = new ClockSetSpace(Task.of(Models.parse(text)));
-        try (MemoryShards shards = space.newShards(WordEncodings.zones(), new MemoryPool(1 << 29), 0)) {
-            shards.assign(ShardMap.even(new byte[0], 1), 0);
-            shards.addEntries();
+        try (MemoryShards shards = start(space, 1 << 29)) {
             long work = 0;
             while (shards.pendingMarkings() > 0 && work <= most) {
                 shards.expand();

@@ -120,6 +120,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public void doubt(Peer node) {
+        store.doubt(node);
+    }
+
+    @Override
     public void useNodes(List<Peer> nodes, List<Peer> spared) {
         storeNodes = List.copyOf(nodes);
         sharesMachine = nodes.stream().anyMatch(node -> node.host().equals(self.host()) && node.port() != self.port());

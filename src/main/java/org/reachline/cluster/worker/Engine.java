@@ -27,6 +27,9 @@ public interface Engine extends TaskEngine {
     /** Names the nodes that hold the store, and those that are spared that. */
     void useNodes(List<Peer> store, List<Peer> spared);
 
+    /** Names a node that may have stopped, before any leader has given it up. */
+    void doubt(Peer node);
+
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();
 

@@ -114,7 +114,9 @@ public final class NodeWorker {
     }
 
     public void receive(Packet.Offer offer) {
+        Optional<Peer> former = uplink.latestOffer().map(Packet.Offer::leader);
         if (uplink.accept(offer)) {
+            former.filter(leader -> !leader.equals(offer.leader())).ifPresent(engine::doubt);
             uplink.send(hello);
             if (offer.toNewProcess()) {
                 uplink.send(new Report.StartedAnew());

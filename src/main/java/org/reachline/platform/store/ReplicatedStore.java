@@ -185,6 +185,11 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         return false;
     }
 
+    /** Takes note that a node may have stopped. If so, no read or write waits for its timeout. */
+    public void doubt(Peer node) {
+        nodes.doubt(node);
+    }
+
     /** Starts to copy to other nodes the values that would else be lost with this one. It takes no offers from now on. */
     public void beginToLeave() {
         leaving = true;

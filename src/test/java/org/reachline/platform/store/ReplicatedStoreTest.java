@@ -13,7 +13,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,6 +73,20 @@ final class ReplicatedStoreTest {
 
         assertThat(stores.get(0).get(key(0))).isEmpty();
         assertThat(stores.get(1).get(key(0))).isEmpty();
+    }
+
+    @Test
+    void noCallWaitsForADoubtedNodeThatStandsStill() {
+        network.join("paused").serve(Topic.STORE, _ -> new CompletableFuture<>());
+        Peer paused = MemoryNetwork.peer("paused");
+        StoreNodes nodes = new StoreNodes(network.join("reader"), () -> List.of(paused));
+        CompletableFuture<Optional<StoreRequest.Reply>> read =
+                nodes.ask(paused, new StoreRequest.Get(key(0)), StoreRequest.Reply.class, Duration.ofHours(1));
+
+        nodes.doubt(paused);
+
+        assertThat(read).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(Optional.empty());
+        assertThat(nodes.isSilent(paused)).isTrue();
     }
 
     @Test

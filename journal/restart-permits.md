@@ -100,7 +100,7 @@ A last reading of the promises found that the permit had widened two limits. A f
 
 | Case | It looks the same as | 0.6.0 |
 |---|---|---|
-| The named members write after all workers are lost. Two of them go back to images from that moment, and the third stays away. | A power cut at that moment, after which four of five must start | Denied too, from the same two images, whenever the third had lagged |
+| The named members write after all workers are lost. Two of them go back to images from that moment, and the third stays away. | A power cut at that moment, after which four of five must start | Waited for the third. But the same two images denied jobs, with nobody away, whenever the third had lagged. |
 | A bare majority and the witness write. One of those members stays away, and the others and the witness go back to images from just before. | The same | Waited |
 | One member is recovered while all other members and witnesses are down. They all return, and cannot reach it. | For the one, the loss of the others, where a recovery must work. For the others, a power cut that the one has not survived. No message passes between the two sides. | Waited, unless the recovery had gone on from a backup and met no member. Then it had two catalogs as well. |
 
@@ -114,7 +114,7 @@ They go only if a power cut needs every member again, or, one each, if a majorit
 | No growth to five | It mends only the first case, which 0.6.0 had too. |
 
 **With just five machines** a grown catalog has no witness. It could keep three copies and the wider limit, or need all five after a power cut, or need four members for a write. It does the last,
-and the leader ends the permit as soon as one member misses a call. So two losses stall it only if they come within one call of the leader, and one is a named member. That stall is new, and has a marked test.
+and the leader ends the permit once a member's calls have failed for 1.2 s. So two losses stall it only if they come within about that time, or 4 s where calls time out, and one is a named member. That stall is new, and has a marked test.
 
 **The other limits** were compared with the known issues of 0.6.0, row by row. Each was there, as wide or wider, but for a token that outlasts its expiry under a slow clock: those tokens never expired.
 

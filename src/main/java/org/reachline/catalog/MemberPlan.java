@@ -81,11 +81,11 @@ record MemberPlan(
     }
 
     /**
-     * Tells whether a {@link RestartPermit} is worth having without a witness. A write then needs four of five members, so it is only for a catalog
-     * that has grown, and ends as soon as one is quiet. That outlasts as many losses at once as the named members would by themselves.
+     * Tells whether workers have made the members five. A {@link RestartPermit} is then worth having even without a witness: a write needs four,
+     * so the catalog outlasts as many losses at once as the named members would by themselves.
      */
-    boolean needsNoWitness() {
-        return members.members().size() == FULL_SIZE && appointments.named(members) < FULL_SIZE && quiet.isEmpty();
+    boolean hasGrown() {
+        return members.members().size() == FULL_SIZE && appointments.named(members) < FULL_SIZE;
     }
 
     /** Returns the nodes that are being stopped, if the members that stay are a bare majority. */

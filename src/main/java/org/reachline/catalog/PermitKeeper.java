@@ -45,7 +45,7 @@ final class PermitKeeper {
      * @param reach how far the log goes
      * @return the workers that were asked, and could not be enrolled
      */
-    List<Peer> review(Group members, MemberPlan plan, Reach reach) {
+    List<Peer> review(Group members, MemberPlan plan, boolean mayLackWitness, Reach reach) {
         if (members.members().size() < LEAST_MEMBERS) {
             withdraw();
             return List.of();
@@ -54,7 +54,7 @@ final class PermitKeeper {
         if (present()
                 .filter(permit ->
                         permit.allowsFoundingOf(members) && permit.named().equals(plan.namedIfAllPresent()))
-                .filter(permit -> !permit.witnesses().isEmpty() || plan.needsNoWitness())
+                .filter(permit -> !permit.witnesses().isEmpty() || mayLackWitness)
                 .filter(permit -> permit.witnesses().size() >= wanted.size() && allAnswer(permit))
                 .isPresent()) {
             return List.of();
@@ -64,7 +64,7 @@ final class PermitKeeper {
         List<Peer> witnesses = List.copyOf(new CatalogRequest.Enrol(number, reach)
                 .sendToAll(transport, wanted, Census.TIMEOUT)
                 .keySet());
-        if (!witnesses.isEmpty() || plan.needsNoWitness()) {
+        if (!witnesses.isEmpty() || mayLackWitness) {
             RestartPermit permit =
                     new RestartPermit(catalogId, number, members, plan.namedIfAllPresent(), witnesses, false);
             write(permit);

@@ -101,7 +101,7 @@ final class RecoveryCommand {
         Map<Peer, CatalogRequest.Read.Reply> replies = new CatalogRequest.Read(newest.orElse(null))
                 .sendToAll(transport, answering, READ_TIMEOUT, calls::noteFailure);
         if (newest.isPresent()) {
-            awaitFoundingWithoutOne(newest.get(), replies);
+            awaitFoundingWithoutOne(census, newest.get(), replies);
         }
         Map<Peer, List<CopySummary>> copies =
                 Maps.transformValues(replies, reply -> Lists.transform(reply.copies(), Holding::copy));
@@ -181,15 +181,16 @@ final class RecoveryCommand {
     }
 
     /** A founding loses nothing and ends no token. So this waits for one that a permit allows, and throws once that has led to a leader. */
-    private void awaitFoundingWithoutOne(Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies)
+    private void awaitFoundingWithoutOne(Census census, Roster roster, Map<Peer, CatalogRequest.Read.Reply> replies)
             throws IOException, InterruptedException {
         List<Peer> absent = roster.group().members().stream()
                 .filter(member -> !replies.containsKey(Group.addressOf(member)))
                 .toList();
-        if (absent.size() != 1
-                || new PermitReader(transport)
-                        .objection(roster, Maps.filterKeys(replies, roster.group()::contains))
-                        .isPresent()) {
+        boolean hasBegun = replies.entrySet().stream()
+                .anyMatch(reply -> reply.getValue().pledge() != 0
+                        && census.has(reply.getKey(), before -> before.pledge() != reply.getValue().pledge()));
+        Map<Peer, CatalogRequest.Read.Reply> ofMembers = Maps.filterKeys(replies, roster.group()::contains);
+        if (absent.size() != 1 || (!hasBegun && new PermitReader(transport).objection(roster, ofMembers).isPresent())) {
             return;
         }
         String name = absent.getFirst().name();

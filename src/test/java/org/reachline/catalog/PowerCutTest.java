@@ -240,6 +240,7 @@ class PowerCutTest {
     @StdIo
     void theyWaitIfTheWitnessKnowsOfAWriteThatTwoImagesHaveLost(StdErr log) throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
+            group.backUpInTurn(List.of("a", "b"));
             writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
 
             group.start(RETURNING);
@@ -255,6 +256,8 @@ class PowerCutTest {
     @StdIo
     void aWitnessThatWasRestoredFromABackupShowsNothing(StdErr log) throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
+            group.backUpInTurn(List.of("a", "b"));
+            group.backUp("w");
             writeOnlyToTwoOlderImagesAndTheAbsentMember(group);
             group.restore("w");
 
@@ -271,6 +274,7 @@ class PowerCutTest {
             failsWith = "the write since the images")
     void imagesOfTwoMembersAndTheWitnessDenyNothingWhileAThirdStaysAway() throws IOException {
         try (TestGroup group = witnessedGroup(5)) {
+            group.backUpInTurn(List.of("a", "b"));
             // A link keeps the file's identity, as an image does.
             Path note = Folders.list(group.folder("w").resolve("attested")).getFirst();
             Path image = Files.createLink(root.resolve("note"), note);
@@ -290,6 +294,7 @@ class PowerCutTest {
         try (TestGroup group = witnessedGroup(5)) {
             group.cutPower();
             group.start(RETURNING);
+            RETURNING.forEach(name -> await(() -> group.standing(name)));
 
             assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("needs no recovery");
 
@@ -341,10 +346,8 @@ class PowerCutTest {
         }
     }
 
-    /** The members c and d lag, and a and b go back to images from before the write. The witness has a backup from then too. */
+    /** The members c and d lag, and a and b go back to their backups from before the write. */
     private static void writeOnlyToTwoOlderImagesAndTheAbsentMember(TestGroup group) throws IOException {
-        group.backUp("w");
-        group.backUpInTurn(List.of("a", "b"));
         group.stop(List.of("c", "d"));
         group.put("job", "acknowledged");
         group.cutPower();

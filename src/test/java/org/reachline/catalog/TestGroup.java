@@ -298,13 +298,20 @@ final class TestGroup implements AutoCloseable {
         stop(runningNames());
     }
 
-    /** Stops one member after the other for a backup, and waits until it is back. */
+    /** Stops one member after the other for a backup, and waits until the members and their witnesses are as before. */
     void backUpInTurn(List<String> members) throws IOException {
+        RestartPermit before = awaitPermit();
         for (String name : members) {
             stop(name);
             backUp(name);
             start(name);
-            awaitRun(leader()).members().names().forEach(this::awaitCaughtUp);
+            // On a busy machine it may have been away for long enough to be replaced.
+            awaitCaughtUp(name);
+            awaitTrue(() -> {
+                RestartPermit now = awaitPermit();
+                return now.members().equals(before.members()) && now.witnesses().equals(before.witnesses());
+            });
+            before.members().names().forEach(this::awaitCaughtUp);
         }
     }
 

@@ -151,9 +151,12 @@ final class Healer {
         if (change.isPresent() && isListStored(members)) {
             make(change.get(), members, plan.appointments());
         } else if (change.isEmpty()) {
-            // Without a witness the permit must end before a second member is lost, but not in the moment of a power cut.
-            boolean allAnswer = namesOf(members, name -> replica.outage(name).compareTo(electionTimeout) >= 0).isEmpty();
-            permits.review(members, plan, plan.hasGrown() && allAnswer, replica.reach()).forEach(worker -> passOver(worker.name()));
+            // Without a witness the permit must end before a second member is lost, but not in the moment of a power
+            // cut.
+            boolean allAnswer = namesOf(members, name -> replica.outage(name).compareTo(electionTimeout) >= 0)
+                    .isEmpty();
+            permits.review(members, plan, plan.hasGrown() && allAnswer, replica.reach())
+                    .forEach(worker -> passOver(worker.name()));
         }
     }
 

@@ -188,9 +188,15 @@ final class RecoveryCommand {
                 .toList();
         boolean hasBegun = replies.entrySet().stream()
                 .anyMatch(reply -> reply.getValue().pledge() != 0
-                        && census.has(reply.getKey(), before -> before.pledge() != reply.getValue().pledge()));
+                        && census.has(
+                                reply.getKey(),
+                                before -> before.pledge() != reply.getValue().pledge()));
         Map<Peer, CatalogRequest.Read.Reply> ofMembers = Maps.filterKeys(replies, roster.group()::contains);
-        if (absent.size() != 1 || (!hasBegun && new PermitReader(transport).objection(roster, ofMembers).isPresent())) {
+        if (absent.size() != 1
+                || (!hasBegun
+                        && new PermitReader(transport)
+                                .objection(roster, ofMembers)
+                                .isPresent())) {
             return;
         }
         String name = absent.getFirst().name();

@@ -29,7 +29,10 @@ class PermitKeeperTest {
 
             Appointments grown = new Appointments("", Set.of("v", "w"), List.of());
             keeper.review(
-                    MEMBERS, new MemberPlan(MEMBERS, grown, "a", Set.of(), Set.of(), Set.of(), List.of()), true, Reach.NONE);
+                    MEMBERS,
+                    new MemberPlan(MEMBERS, grown, "a", Set.of(), Set.of(), Set.of(), List.of()),
+                    true,
+                    Reach.NONE);
             keeper.withdraw();
 
             assertThat(lead.written)

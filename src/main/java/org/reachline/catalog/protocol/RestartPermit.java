@@ -25,7 +25,7 @@ import org.reachline.platform.transport.Peer;
 public record RestartPermit(
         String catalogId, long number, Group members, Set<String> named, List<Peer> witnesses, boolean granted) {
     /** Ends with the version of the format. A leader keeps to every version, so a later one needs a later protocol. */
-    public static final String KEY = "catalog/restart-permit/1";
+    public static final String KEY = "catalog/restart-permit/2";
 
     /** Reads the value of {@link #KEY}, unless it is absent or void. */
     public static Optional<RestartPermit> of(Optional<byte[]> value, String catalogId) {

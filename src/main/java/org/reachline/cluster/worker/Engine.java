@@ -28,7 +28,7 @@ public interface Engine extends TaskEngine {
     void useNodes(List<Peer> store, List<Peer> spared);
 
     /** Names a node that may have stopped, before any leader has given it up. */
-    void doubt(Peer node);
+    default void doubt(Peer node) {}
 
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();

@@ -111,9 +111,6 @@ final class SimulatedEngine implements Engine {
     }
 
     @Override
-    public void doubt(Peer node) {}
-
-    @Override
     public void useNodes(List<Peer> store, List<Peer> spared) {
         life.node().storeNodes = store;
     }

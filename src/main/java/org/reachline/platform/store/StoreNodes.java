@@ -5,7 +5,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,13 +22,15 @@ final class StoreNodes {
     private static final Duration SUSPICION = Duration.ofSeconds(10);
     private static final Duration PROMPT = Duration.ofMillis(200);
 
+    private record Call(String node, CompletableFuture<byte[]> reply) {}
+
     private final Transport transport;
     private final Supplier<List<Peer>> peers;
     private final Cache<String, Boolean> silent =
             CacheBuilder.newBuilder().expireAfterWrite(SUSPICION).build();
 
-    /** The calls that have no reply yet, each with its node's name. */
-    private final Map<CompletableFuture<byte[]>, String> open = new ConcurrentHashMap<>();
+    /** The calls that have no reply yet. */
+    private final Set<Call> open = ConcurrentHashMap.newKeySet();
 
     private final Stopwatch sinceTrouble = Stopwatch.createStarted();
     private StoreLayout layout = new StoreLayout(List.of());
@@ -83,19 +84,19 @@ final class StoreNodes {
     /** Asks a node that may have stopped, and ends every wait for it unless it answers at once. */
     void doubt(Peer node) {
         var _ = ask(node, new StoreRequest.Get(new byte[0]), StoreRequest.Reply.class, PROMPT)
-                .thenAccept(reply -> open.forEach((call, asked) -> {
-                    if (reply.isEmpty() && asked.equals(node.name())) {
-                        call.completeExceptionally(new TimeoutException());
-                    }
-                }));
+                .thenAccept(reply -> open.stream()
+                        .filter(call -> reply.isEmpty() && call.node().equals(node.name()))
+                        .forEach(call -> call.reply().completeExceptionally(new TimeoutException())));
     }
 
     /** Completes with nothing if the node does not answer. */
     <R> CompletableFuture<Optional<R>> ask(Peer node, StoreRequest request, Class<R> replyType, Duration timeout) {
-        CompletableFuture<byte[]> call =
-                transport.call(node, Topic.STORE, Cbor.write(request), timeout).copy();
-        open.put(call, node.name());
-        return call.whenComplete((_, _) -> open.remove(call))
+        Call call = new Call(
+                node.name(),
+                transport.call(node, Topic.STORE, Cbor.write(request), timeout).copy());
+        open.add(call);
+        return call.reply()
+                .whenComplete((_, _) -> open.remove(call))
                 .thenApply(reply -> Optional.of(Cbor.read(reply, replyType)))
                 .exceptionally(_ -> {
                     silent.put(node.name(), true);

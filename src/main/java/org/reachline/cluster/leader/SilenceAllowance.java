@@ -9,19 +9,6 @@ final class SilenceAllowance {
     private static final long SHORTEST_MILLIS = 3_000;
     private static final long LONGEST_MILLIS = 8_000;
     private static final long MEMORY_MILLIS = 20_000;
-
-    /**
-     * A process that holds many states pauses for longer, and those take about this long to make again. So to wait for it is the lesser
-     * risk. See {@code journal/mending-a-search.md}.
-     */
-    private static final long MILLIS_PER_GIB_HELD = 8_000;
-
-    /** Fewer are made again within a second or two. */
-    private static final long LEAST_BYTES_TO_AWAIT = 256 << 20;
-
-    /** A search gives up a silent member after 30 s by itself. */
-    private static final long LONGEST_STANDSTILL_MILLIS = 20_000;
-
     private static final int MASS_SILENCE_NODES = 3;
 
     private long worstDelayMillis;
@@ -37,14 +24,9 @@ final class SilenceAllowance {
 
     /**
      * Returns three times the longest recent silence that ended well, or the longest wait if many are quiet at once, or
-     * if the worker's process only stands still, as in a pause of its collector. Such a worker gets more for the memory that its work holds.
+     * if the worker's process only stands still, as in a pause of its collector.
      */
-    long millis(boolean standsStill, long heldBytes, int quietNodes, int nodes) {
-        if (standsStill && heldBytes >= LEAST_BYTES_TO_AWAIT) {
-            return Math.min(
-                    LONGEST_STANDSTILL_MILLIS,
-                    LONGEST_MILLIS + (long) (MILLIS_PER_GIB_HELD * ((double) heldBytes / (1 << 30))));
-        }
+    long millis(boolean standsStill, int quietNodes, int nodes) {
         boolean massSilence = quietNodes >= MASS_SILENCE_NODES && quietNodes > nodes / 4;
         return standsStill || massSilence
                 ? LONGEST_MILLIS

@@ -23,8 +23,7 @@ final class WorkerSession {
     private Sender sender;
     private long heardMillis;
 
-    /** The memory that the work on its node held when it last spoke. */
-    long heldBytes;
+    
 
     /** The last question in its present silence whether its port is open, and when that was asked. */
     private Optional<CompletableFuture<Boolean>> probe = Optional.empty();

@@ -42,17 +42,21 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
         RepairPlan helped = new RepairPlan(survivors, newest, patience);
         if (space.restoresSingleShards()
                 && survivors.contain(newest.orElseThrow().pointer().id())
-                && Arrays.equals(saved.encoding(), kept.encoding())
-                && Arrays.equals(saved.shardFunction(), kept.shardFunction())
+                
                 && areAtHand(helped.files(), patience)) {
             return Optional.of(helped);
         }
-        return saved.states() > kept.states() && areAtHand(saved.files(), patience)
+        return isAhead(saved, kept) && areAtHand(saved.files(), patience)
                 ? Optional.empty()
                 : Optional.of(alone);
     }
 
-    private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {
+    /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
+private static boolean isAhead(Manifest saved, Manifest kept) {
+    return saved.states() > kept.states() && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos());
+}
+
+private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {
         return files.stream()
                 .allMatch(file -> file.holders().stream()
                         .anyMatch(holder -> !patience.absentMillis().containsKey(holder.name())));
@@ -63,12 +67,18 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
         BitSet lost = survivors.lost();
         return checkpoint.map(Checkpoints.Saved::manifest).stream()
                 .flatMap(saved ->
-                        saved.ranges().stream().filter(range -> saved.index().mayHold(range, lost)))
+                        saved.ranges().stream().filter(range -> !numbersShardsAlike(saved) || saved.index().mayHold(range, lost)))
                 .flatMap(FileRange::files)
                 .toList();
     }
 
-    /** Returns how many owners should take part, if there are workers for them. */
+    /** Whether a checkpoint's numbers of shards mean what those of the survivors do. If not, any of its files may have lost states. */
+private boolean numbersShardsAlike(Manifest saved) {
+    Manifest kept = survivors.asCheckpoint();
+    return Arrays.equals(saved.encoding(), kept.encoding()) && Arrays.equals(saved.shardFunction(), kept.shardFunction());
+}
+
+/** Returns how many owners should take part, if there are workers for them. */
     int mostOwners() {
         return isHeavy() && !survivors.lost().isEmpty() ? Integer.MAX_VALUE : survivors.formerOwners();
     }
@@ -82,7 +92,7 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
         Manifest kept = survivors.asCheckpoint();
         Division division = space.under(kept.encoding())
                 .divideByWeight(
-                        checkpoint.map(saved -> saved.manifest().weights()).orElse(List.of()))
+                        checkpoint.map(Checkpoints.Saved::manifest).filter(this::numbersShardsAlike).map(Manifest::weights).orElse(List.of()))
                 .orElseGet(() -> Division.even(kept.shardFunction()));
         double lost = survivors.lost().stream()
                 .mapToDouble(shard -> division.shares()[shard])

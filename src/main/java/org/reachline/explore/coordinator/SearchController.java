@@ -150,15 +150,12 @@ final class SearchController {
     private void restore(Manifest from, ReaderPatience patience) {
         FileDealer.load(from.files(), balancer.current().owners(), patience, parts.waves(), poller, status -> {
             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
-            parts.checkpoints()
-                    .basis()
-                    .ifPresent(saved ->
-                            parts.ledger().noteContained(saved.pointer().id()));
-            balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
-            spacing.recordRestored(session.nanoTime());
-            search();
-        });
-    }
+            CheckpointId restored = parts.checkpoints().basis().orElseThrow().pointer().id();
+parts.ledger().noteContained(restored);
+balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
+spacing.recordRestored(session.nanoTime());
+parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _ -> search());
+}); }
 
     private void search() {
         phase = Progress.Phase.SEARCHING;

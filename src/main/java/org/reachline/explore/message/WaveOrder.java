@@ -79,7 +79,7 @@ public sealed interface WaveOrder {
     /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable. */
     record Save(int checkpoint, Sweep sweep) implements WaveOrder {}
 
-    /** At a consistent cut, after a move: says that all shards hold just what they do in a checkpoint. */
+    /** At a consistent cut, after a move or a restore: says that all shards hold just what they do in a checkpoint. */
     record Match(CheckpointId checkpoint) implements WaveOrder {}
 
     /** Before counting: makes each owner list its markings as it counts, unless they are too many or take too many bytes. */

@@ -123,12 +123,6 @@ final class Coverage {
         }
     }
 
-    /** Returns the nodes that own shards in an attempt, unless no other node has been told of its owners. */
-    List<Peer> ownersIn(long attempt) {
-        return assignments.containsKey(attempt)
-                ? SearchParty.nodesOf(assignments.get(attempt).owners())
-                : List.of();
-    }
 
     /** Sees the messages between nodes. */
     void sending(Envelope envelope) {
@@ -164,7 +158,7 @@ final class Coverage {
     }
 
     private void seeRepair(long attempt, WaveOrder order) {
-        note(Feature.SAVED_BEFORE_A_MOVE, order instanceof WaveOrder.Match);
+        note(Feature.SAVED_BEFORE_A_MOVE, order instanceof WaveOrder.Match && refired.contains(attempt));
         if (order instanceof WaveOrder.Flush flush) {
             note(Feature.RESENT_BATCHES, Arrays.stream(flush.mostMissing()).anyMatch(count -> count > 0));
         } else if (order instanceof WaveOrder.Repair repair) {

@@ -385,32 +385,89 @@ class RepairTest {
         assertThat(reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
     }
 
-    /** With the two further seeds, the node that leaves may be the only owner. */
     @ParameterizedTest
     @EnumSource
     void aSuspendedSearchGoesOnWithTheTablesOfTheNodesThatStay(Kind kind) {
-        int resumed = 0;
-        for (long seed : LongStream.concat(
-                        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 2), LongStream.of(7001, 7003))
-                .toArray()) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
             Search search = new Search(kind, seed);
             search.runToPart(0.4);
             search.attempt.suspend();
-            boolean anOwnerStays = true;
             if (search.runUntil(() -> false)) {
                 search.group.removeFirst();
-                anOwnerStays = search.world.coverage.ownersIn(1).stream().anyMatch(search.group::contains);
                 search.goOn();
             }
-            boolean keptTables = search.finish();
-            resumed += keptTables ? 1 : 0;
             // Packed states are loaded all together, and the checkpoint has more of them.
-            assertThat(keptTables || kind.isPacked() || search.attempts == 1 || !anOwnerStays)
+            assertThat(search.finish() || kind.isPacked() || search.attempts == 1)
                     .as("seed %d", seed)
                     .isTrue();
         }
-        assertThat(resumed).isGreaterThanOrEqualTo(kind.isPacked() ? 0 : SEEDS / 4);
     }
+
+    /** No node that stays has a table, so the checkpoint of the suspension has to hand all over. */
+    @ParameterizedTest
+    @EnumSource
+    void aSuspendedSearchLosesNoStateThoughItsOnlyOwnerLeaves(Kind kind) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+            Search search = new Search(kind, seed);
+            search.attempt.cancel();
+            search.attempt = search.world.startCalmly(List.of(search.group.removeFirst()), search.group);
+            search.runToPart(0.4);
+            search.attempt.suspend();
+            assertThat(search.runUntil(() -> false)).isTrue();
+            long found = search.attempt.progress().states();
+
+            search.goOn();
+            search.runUntil(() -> search.attempt.progress().states() > 0);
+
+            assertThat(search.attempt.progress().states()).isEqualTo(found);
+            assertThat(search.attempt.progress().phase()).isIn(Progress.Phase.PREPARING, Progress.Phase.RESTORING);
+            search.finish();
+        }
+    }
+
+    /** The checkpoint has more states than the survivors of the loss, and no later one is saved. */
+    @ParameterizedTest
+    @EnumSource(names = {"SETS", "FREE_SETS", "ZONES", "WORDS"})
+    void aSearchThatWasRestoredKeepsItsTablesAtTheNextLoss(Kind kind) {
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+            Search search = new Search(kind, seed);
+            search.runToPart(0.5);
+            search.attempt.suspend();
+            search.runUntil(() -> false);
+            search.attempt = search.world.startCalmly(search.group, List.of());
+            search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+            search.group.removeLast();
+            search.goOn();
+
+            assertThat(search.finish()).as("seed %d", seed).isTrue();
+            assertThat(search.world.coverage.reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
+        }
+    }
+
+    /** Owners on one machine keep their rounds, and those on several leave them, which sorts all markings anew. */
+    @Test
+    void aSearchThatHasDividedItsStatesAnewSinceItsCheckpointKeepsItsTables() {
+        int divided = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + 2L * SEEDS; seed++) {
+            Search search = new Search(Kind.FREE_SETS, seed);
+            search.attempt.cancel();
+            search.attempt = search.world.startCalmly(search.group.subList(0, 1), search.group);
+            search.runToPart(0.5);
+            search.attempt.suspend();
+            search.runUntil(() -> false);
+            search.world.coverage.hadFreeOwners = false;
+            search.attempt = search.world.startCalmly(search.group, List.of());
+            search.runUntil(() -> search.attempt.progress().phase() == Progress.Phase.SEARCHING);
+            divided += search.world.coverage.hadFreeOwners ? 1 : 0;
+            search.group.removeLast();
+            search.goOn();
+
+            assertThat(search.finish()).as("seed %d", seed).isTrue();
+            assertThat(search.world.coverage.reached).contains(Coverage.Feature.REPAIRED_FROM_A_CHECKPOINT);
+        }
+        assertThat(divided).isGreaterThanOrEqualTo(SEEDS);
+    }
+
 
     /** With even seeds there is no checkpoint, so that only the tables can save it any work. */
     @ParameterizedTest

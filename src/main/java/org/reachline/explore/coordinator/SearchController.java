@@ -222,7 +222,8 @@ parts.waves().send(balancer.current().owners(), new WaveOrder.Match(restored), _
 
     private void observe(WaveReport status) {
         balancer.observe(status, parts.ledger().busyNanos(), parts.handle().members());
-        team.observe(status);
+        if (phase == Progress.Phase.SEARCHING && options.spread() == 0 && !parts.spill().spilling()) { balancer.observeGain(status.time().searchingNanos()); }
+team.observe(status);
         spacing.observe(status.pendingMarkings());
         if (!moving) {
             parts.ledger().keepCount();

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.shard.SenderLog;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.nio.ByteBuffer;
@@ -84,7 +85,7 @@ final class Router implements ClockSets.Roots {
         arrived = graph.newSources(StateSets.CAPACITY);
         readers = new BatchReaders(sets, words);
         logReaders = new BatchReaders(sets, words);
-        log = new SenderLog(memory);
+        log = new SenderLog(memory, memory::shareOfRoomBytes);
         outbox = new SetOutbox(sets, words, batchBytes, memory);
         handover = new MarkingHandover(graph, store, counting, outbox, batchBytes, memory);
     }

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.shard.SenderLog;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;

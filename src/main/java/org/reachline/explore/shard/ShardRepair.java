@@ -17,7 +17,10 @@ public interface ShardRepair {
         return true;
     }
 
-    /** Gives up any snapshot, count or repair that is under way. Its states stay, and so does what is outgoing. */
+    /** Says that other nodes take part, so that what speeds up a repair is worth keeping. */
+default void expectRepairs() {}
+
+/** Gives up any snapshot, count or repair that is under way. Its states stay, and so does what is outgoing. */
     void resume();
 
     /**

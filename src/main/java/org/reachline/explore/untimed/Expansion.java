@@ -50,7 +50,13 @@ final class Expansion {
         inherited = sum(inherited, tallies);
     }
 
-    /** Takes away the counts of some states that are to be expanded again. */
+    /** Counts all that it has expanded so far as inherited. */
+void inheritOwn() { inherit(takeTallies()); }
+
+/** Keeps only the counts of what it has expanded since {@link #inheritOwn}. */
+void dropInherited() { inherited = graph.newExpander().tallies(); }
+
+/** Takes away the counts of some states that are to be expanded again. */
     void subtract(List<Tally> tallies) {
         inherit(tallies.stream()
                 .map(tally -> new Tally(

@@ -1,12 +1,11 @@
 package org.reachline.explore.untimed;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.untimed.table.StateWidths;
-import org.reachline.explore.untimed.table.VisitedSet;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -14,8 +13,8 @@ import org.reachline.states.graph.StateGraph;
 /**
  * One owner's part in a {@link org.reachline.explore.shard.ShardRepair} of packed states. Used by the owner's thread.
  *
- * <p>It first passes over the visited set, which must not change meanwhile, so what arrives has to wait. The pass counts and logs every state
- * anew: the former sums were of the states that this owner had expanded, wherever those are now.
+ * <p>It first goes through the {@link PackedHistory.Work}, and sends on the successors that lie in the lost shards. It counts those states anew,
+ * since other owners may have expanded them. The tables must not change meanwhile, so what arrives has to wait.
  *
  * <p>A hint skips a step because of its state's predecessor. If that was lost, and were found again from this very state, each could leave
  * the step to the other. So all states of the lost shards are expanded here, without hints, until those shards have no more.
@@ -25,10 +24,11 @@ final class PackedRepair implements AutoCloseable {
 
     private final Tables tables;
     private final BitSet lost;
+    private final PackedHistory.Work work;
     private final StateWidths shape;
+    private final BatchCodec codec;
     private final LowBitsHash hash;
     private final Expansion expansion;
-    private final StateQueue pending;
 
     /** Successors that have not yet been looked up. */
     private final StateQueue arrived;
@@ -36,19 +36,21 @@ final class PackedRepair implements AutoCloseable {
     /** New states of the lost shards, which are yet to be expanded. */
     private final StateQueue remade;
 
-    /** Counts the pending states. The pass counts them too, and so will the search. */
-    private final Expansion ofPending;
+    /** What is left of the last batch of the work. */
+    private final StateQueue unread;
+
+    /** Counts the states of the present stage. */
+    private final Expansion recount;
 
     private final StateBuffer successors = new StateBuffer(this::takeSuccessors);
-    private final VisitedSet.Reading pass;
-    private final LongArrayList shown = new LongArrayList();
     private final long[] chunk;
     private Stage stage = Stage.PENDING;
-    private long uncountedPending;
 
     private enum Stage {
         PENDING,
         VISITED,
+        SENT,
+        LOGGING,
         LOST
     }
 
@@ -60,31 +62,33 @@ final class PackedRepair implements AutoCloseable {
         /** Adds own states to the visited set and the log, moves those that are new to the front, and returns how many they are. */
         int keepNew(long[] states, int count);
 
-        void log(long[] states, int count);
+        void addPending(long[] states, int count);
+
+        /** Writes some more of the visited states to the log, which begins anew with each attempt. Returns whether others are left. */
+        boolean logSome(int count);
     }
 
-    /** The expansion has counted nothing. */
+    /** The expansion has counted no state of the work. */
     PackedRepair(
             Tables tables,
             BitSet lost,
+            PackedHistory.Work work,
             StateGraph graph,
             ShardMap map,
-            VisitedSet visited,
-            StateQueue pending,
             Expansion expansion,
             MemoryPool memory) {
         this.tables = tables;
         this.lost = lost;
-        this.pending = pending;
+        this.work = work;
         this.expansion = expansion;
         shape = StateWidths.of(graph);
+        codec = new BatchCodec(shape);
         hash = new LowBitsHash(shape, LowBitsHash.bitsOf(shape, map.function()));
         arrived = new StateQueue(shape, memory);
         remade = new StateQueue(shape, memory);
-        ofPending = new Expansion(graph);
-        pass = visited.new Reading();
+        unread = new StateQueue(shape, memory);
+        recount = new Expansion(graph);
         chunk = new long[CHUNK_STATES * shape.words()];
-        uncountedPending = pending.size();
     }
 
     /** Takes successors of this owner's shards. */
@@ -96,7 +100,7 @@ final class PackedRepair implements AutoCloseable {
         int fresh = tables.keepNew(states, count);
         int ofLost = lostFirst(states, fresh);
         remade.add(states, ofLost);
-        pending.add(Arrays.copyOfRange(states, ofLost * shape.words(), fresh * shape.words()), fresh - ofLost);
+        tables.addPending(Arrays.copyOfRange(states, ofLost * shape.words(), fresh * shape.words()), fresh - ofLost);
     }
 
     boolean isIdle() {
@@ -106,13 +110,29 @@ final class PackedRepair implements AutoCloseable {
     /** Deals with a chunk of states, and returns about how many words those had. It is not idle. */
     int advance() {
         switch (stage) {
-            case PENDING -> countPending();
-            case VISITED -> passOverVisited();
+            case PENDING -> {
+                if (!recountSome(work.pending())) {
+                    expansion.subtract(recount.takeTallies());
+                    stage = Stage.VISITED;
+                }
+            }
+            case VISITED -> {
+                if (!recountSome(work.visited())) {
+                    expansion.inherit(recount.takeTallies());
+                    stage = Stage.SENT;
+                }
+            }
+            case SENT -> {
+                int count = readChunk(work.sent());
+                tables.route(chunk, lostFirst(chunk, count));
+                stage = count == 0 ? Stage.LOGGING : stage;
+            }
+            case LOGGING -> stage = tables.logSome(CHUNK_STATES) ? stage : Stage.LOST;
             case LOST -> {
                 if (arrived.size() > 0) {
                     add(chunk, arrived.take(chunk, CHUNK_STATES));
                 } else {
-                    expand(expansion, chunk, remade.take(chunk, CHUNK_STATES));
+                    expand(expansion, remade.take(chunk, CHUNK_STATES));
                 }
             }
         }
@@ -122,39 +142,36 @@ final class PackedRepair implements AutoCloseable {
     /** Leaves the states that it has not expanded to the search. */
     void end() {
         while (remade.size() > 0) {
-            pending.add(chunk, remade.take(chunk, CHUNK_STATES));
+            tables.addPending(chunk, remade.take(chunk, CHUNK_STATES));
         }
         close();
     }
 
-    private void countPending() {
-        if (uncountedPending == 0) {
-            stage = Stage.VISITED;
-            return;
-        }
-        int count = pending.take(chunk, (int) Math.min(CHUNK_STATES, uncountedPending));
-        uncountedPending -= count;
-        pending.add(chunk, count);
-        expand(ofPending, chunk, count);
+    /** Returns false if no state was left. */
+    private boolean recountSome(Iterator<byte[]> batches) {
+        int count = readChunk(batches);
+        expand(recount, count);
+        return count > 0;
     }
 
-    private void passOverVisited() {
-        shown.clear();
-        boolean more = pass.show(CHUNK_STATES, state -> shown.addElements(shown.size(), state));
-        tables.log(shown.elements(), shown.size() / shape.words());
-        expand(expansion, shown.elements(), shown.size() / shape.words());
-        if (!more) {
-            expansion.subtract(ofPending.tallies());
-            stage = Stage.LOST;
+    /** Fills the chunk with the next states of some batches, and returns how many. */
+    private int readChunk(Iterator<byte[]> batches) {
+        if (unread.size() == 0 && batches.hasNext()) {
+            byte[] batch = batches.next();
+            long[] states = new long[codec.countOf(batch) * shape.words()];
+            codec.read(batch, states);
+            unread.add(states, codec.countOf(batch));
         }
+        return unread.size() == 0 ? 0 : unread.take(chunk, CHUNK_STATES);
     }
 
-    private void expand(Expansion counting, long[] states, int count) {
+    /** Expands the first states of the chunk, without their hints. */
+    private void expand(Expansion counting, int count) {
         for (int at = 0; at < count * shape.words(); at += shape.words()) {
-            states[at] &= -1L << shape.hintBits();
+            chunk[at] &= -1L << shape.hintBits();
         }
         for (int done = 0; done < count; ) {
-            done = counting.expand(states, done, count, successors);
+            done = counting.expand(chunk, done, count, successors);
             takeSuccessors(successors);
         }
     }
@@ -185,5 +202,6 @@ final class PackedRepair implements AutoCloseable {
     public void close() {
         arrived.close();
         remade.close();
+        unread.close();
     }
 }

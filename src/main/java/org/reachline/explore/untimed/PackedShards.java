@@ -71,6 +71,11 @@ final class PackedShards implements MemoryShards {
     private long expandedSinceSample;
 
     private @Nullable PackedRepair repair;
+private final PackedHistory history;
+private boolean expectsRepairs;
+
+/** Whether the history has had its chance to begin under the present map. */
+private boolean historyTried;
 
     /** What is outgoing under one map. */
     private record Routes(ShardMap map, int self, StateOutbox successors, StateOutbox known, StateOutbox pending) {
@@ -99,11 +104,18 @@ final class PackedShards implements MemoryShards {
         routes = new Routes(shape, new ShardMap(new byte[0], new short[0]), -1);
         pending = new StateQueue(shape, memory);
         visited = new VisitedSet(shape, memory, seed);
+history = new PackedHistory(memory, this::memoryBytes);
     }
 
     @Override
     public void assign(ShardMap map, int self) {
-        if (visited.size() > 0 && losesShards(map, self)) {
+        BitSet before = routes.map().shardsOf(routes.self());
+BitSet after = map.shardsOf(self);
+boolean sameShards = Arrays.equals(map.function(), routes.map().function());
+boolean loses = sameShards ? !contains(after, before) : after.cardinality() < ShardMap.SHARDS;
+history.assign(map, loses, !sameShards || !contains(before, after));
+historyTried = false;
+if (visited.size() > 0 && loses) {
             visited.startSifting();
             unsiftedPending = pending.size();
         }
@@ -111,15 +123,8 @@ final class PackedShards implements MemoryShards {
         routes = new Routes(shape, map, self);
     }
 
-    private boolean losesShards(ShardMap map, int self) {
-        boolean sameShards = Arrays.equals(map.function(), routes.map().function());
-        for (int shard = 0; shard < ShardMap.SHARDS; shard++) {
-            if (map.owners()[shard] != self && (!sameShards || routes.map().owners()[shard] == routes.self())) {
-                return true;
-            }
-        }
-        return false;
-    }
+private static boolean contains(BitSet all, BitSet some) { return some.stream().allMatch(all::get); }
+
 
     @Override
     public void confine(SliceTree slices) {
@@ -186,10 +191,17 @@ final class PackedShards implements MemoryShards {
     @Override
     public void beginRepair(BitSet lost) {
         log.clear();
-        var _ = expansion.takeTallies();
-        // Successors may arrive before this owner is told to refire, so it begins at once.
-        repair = new PackedRepair(new RepairedTables(), lost, graph, routes.map(), visited, pending, expansion, memory);
-    }
+        PackedHistory.Work work = history.beginRepair(lost).orElseGet(() -> {
+    expansion.inheritOwn();
+    return PackedHistory.Work.ofAll(inPlaceOfLog(), pending.batches(codec));
+});
+expansion.dropInherited();
+// Successors may arrive before this owner is told to refire, so it begins at once.
+repair = new PackedRepair(new RepairedTables(), lost, work, graph, routes.map(), expansion, memory);
+}
+
+@Override
+public void expectRepairs() { expectsRepairs = true; }
 
     @Override
     public void refire(int checkpointsBack) {}
@@ -216,6 +228,8 @@ final class PackedShards implements MemoryShards {
     }
 
     private final class RepairedTables implements PackedRepair.Tables {
+private final VisitedSet.Reading unlogged = visited.new Reading();
+
         @Override
         public void route(long[] successors, int count) {
             addSuccessors(successors, count);
@@ -227,15 +241,17 @@ final class PackedShards implements MemoryShards {
         }
 
         @Override
-        public void log(long[] own, int count) {
-            log.add(own, count);
-        }
+        public void addPending(long[] own, int count) { pending.add(own, count); }
+
+@Override
+public boolean logSome(int count) { return unlogged.show(count, state -> log.add(state, 1)); }
     }
 
     @Override
     public boolean expand() {
         endRepair();
-        boolean any = pending.size() > 0;
+if (expectsRepairs && !historyTried) { keepHistory(); }
+boolean any = pending.size() > 0;
         for (int work = 0; work < portions.work() && pending.size() > 0; ) {
             int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
             for (int done = 0; done < count; ) {
@@ -250,7 +266,14 @@ final class PackedShards implements MemoryShards {
         return any;
     }
 
-    private void takeInEarly(StateBuffer crowded) {
+    /** All states that were moved or restored have arrived by now. */
+private void keepHistory() {
+    historyTried = true;
+    long bytes = (visited.size() + pending.size()) * shape.bytes();
+    if (!history.isWhole() && history.begin(bytes, inPlaceOfLog(), pending.batches(codec))) { expansion.inheritOwn(); }
+}
+
+private void takeInEarly(StateBuffer crowded) {
         addSuccessors(crowded.words(), crowded.length() / shape.words());
         crowded.setLength(0);
         crowds.take(Math.max(0, routes.successors().bytesToLeave() - crowds.heldBytes()));
@@ -319,7 +342,7 @@ final class PackedShards implements MemoryShards {
             talliesLeave = false;
             outlet.send(routes.map().owners()[0], BatchCodec.write(expansion.takeTallies()));
         }
-        routes.successors().drain(outlet);
+        routes.successors().drain((owner, batch) -> { history.recordSent(owner, batch); outlet.send(owner, batch); });
         routes.known().drain(outlet);
         routes.pending().drain(outlet);
         if (crowds.heldBytes() > 0) {
@@ -426,7 +449,7 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public Sample takeSample(int size) {
-        Sample sample = BitSelection.sample(shape, expandedSinceSample, pending.sample(size));
+        Sample sample = BitSelection.sample(graph, expandedSinceSample, pending.sample(size));
         expandedSinceSample = 0;
         return sample;
     }
@@ -436,7 +459,8 @@ final class PackedShards implements MemoryShards {
         if (repair != null) {
             repair.close();
         }
-        crowds.close();
+        history.close();
+crowds.close();
         visited.close();
         pending.close();
     }

@@ -1,5 +1,9 @@
 package org.reachline.explore.untimed;
 
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.states.graph.OutgrownException;
+import org.reachline.explore.shard.ShardMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,12 @@ public final class PackedSpace implements StateSpace {
     /** With fewer, an owner's batches are too small to pay for their messages. */
     private static final int PENDING_STATES_PER_OWNER = 1024;
 
-    private final Task task;
+    /** The words of states and successors that a search for the first function goes through, in about a tenth of a second. */
+private static final int PILOT_WORK = 1 << 19;
+
+private static final int PILOT_SAMPLE = 4_000;
+
+private final Task task;
     private final WorkLimits portions;
     private final StateGraphs graphs;
     private byte[] openEncoding = {};
@@ -74,8 +83,25 @@ public final class PackedSpace implements StateSpace {
         return new BitSelection(samples).divide(owners, currentFunction);
     }
 
-    @Override
-    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
+    /** Searches the beginning of the graph alone, and samples the frontier. A small graph gets no function of its own. */
+@Override
+public byte[] firstFunction(byte[] encoding, int owners, MemoryPool memory) {
+    List<Sample> samples = new ArrayList<>();
+    OptionalWork.run("the choice of a shard function", () -> {
+        try (MemoryShards pilot = newShards(encoding, memory, 0)) {
+            pilot.assign(ShardMap.even(new byte[0], 1), 0);
+            pilot.addEntries();
+            for (long work = 0; work < PILOT_WORK && pilot.expand(); ) { work += portions.work(); }
+            samples.add(pilot.takeSample(PILOT_SAMPLE));
+        } catch (OutgrownException _) {
+            // The search will find that too, and start again.
+        }
+    });
+    return samples.isEmpty() ? new byte[0] : divide(samples, owners, new byte[0]).function();
+}
+
+@Override
+public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
         return new BreadthFirstPaths(task, graphOf(encoding), goals, memory, files, portions);
     }
 

@@ -415,6 +415,7 @@ final class ShardOwner implements AutoCloseable {
             BatchLinks links = new BatchLinks(size, self, forward ? resendBytes(order.owners()) : 0);
             if (surviving != null && forward) {
                 surviving.beginEpoch(order, links);
+if (!session.isAlone(order.owners())) { surviving.shards.expectRepairs(); }
             }
             exchange = new BatchExchange(
                     session,
@@ -443,8 +444,7 @@ final class ShardOwner implements AutoCloseable {
 
     private long resendBytes(List<SearchParty> owners) {
         SearchEnvironment node = session.environment();
-        return surviving == null || session.isAlone(owners)
-                ? 0
+        return surviving == null || session.isAlone(owners) ? 0
                 : Math.min(
                         node.limits().resendBytes(),
                         node.memory().limitBytes() / MEMORY_PER_RESENT_BYTE / node.mostThreads());

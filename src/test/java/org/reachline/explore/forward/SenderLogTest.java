@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.shard.SenderLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ class SenderLogTest {
     private static final ShardMap EVEN = ShardMap.even(new byte[0], OWNERS);
 
     private final MemoryPool pool = new MemoryPool(1 << 20);
-    private final SenderLog log = new SenderLog(new MemoryAccount(pool));
+    private final SenderLog log = logOn(new MemoryAccount(pool));
 
     @Test
     void itGivesWhatWasSentToSomeShardsSinceACheckpoint() {
@@ -97,7 +98,7 @@ class SenderLogTest {
         for (int owner = 0; owner < 32; owner++) {
             MemoryAccount tables = new MemoryAccount(pool);
             tables.take(1 << 14);
-            logs.add(new SenderLog(tables));
+            logs.add(logOn(tables));
             logs.getLast().noteCheckpoint();
         }
         long tableBytes = pool.usedBytes();
@@ -263,4 +264,6 @@ class SenderLogTest {
             return SPACE.newShards(new byte[0], new MemoryPool(256 << 20), random.nextLong());
         }
     }
+
+private static SenderLog logOn(MemoryAccount memory) { return new SenderLog(memory, memory::shareOfRoomBytes); }
 }

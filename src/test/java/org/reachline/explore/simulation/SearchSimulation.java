@@ -100,7 +100,8 @@ final class SearchSimulation {
                 free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
-                Integer.MAX_VALUE,
+// Simulated work takes no processor time, so no group would gain.
+Long.MAX_VALUE, Integer.MAX_VALUE,
                 seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos(),
                 Long.MAX_VALUE);
         int machines = 1 + random.nextInt(nodeCount);

@@ -1,5 +1,10 @@
 package org.reachline.explore.untimed;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.IntSupplier;
+import java.util.Map;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.explore.forward.Owners.deliverAll;
 import static org.reachline.explore.forward.Owners.takeTurn;
@@ -33,58 +38,139 @@ class PackedRepairTest {
     private final PackedSpace space = new PackedSpace(COUNTERS, graphs, new WorkLimits(4, 1 << 8));
 
     /** A lost state is often found again from its own successor. If it then used its hint, each would leave a step to the other. */
-    @Test
-    void noStepIsLeftOutWheneverAnOwnerIsLost() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noStepIsLeftOutWheneverAnOwnerIsLost(boolean withHistories) {
         assertThat(graphs.open(encoding).hintBits()).isPositive();
         for (long seed = 0; seed < 400; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            short[] owners = new short[ShardMap.SHARDS];
-            for (int shard = 0; shard < owners.length; shard++) {
-                owners[shard] = (short) Math.max(0, random.nextInt(-2, OWNERS));
+            Group group = new Group(drawMap(random, new byte[0]), withHistories);
+            group.takeTurns(random.nextInt(1, 12));
+            group.lose(0, group.map);
+
+            assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
+        }
+    }
+
+    /** A move leaves owners with states that others have counted, and whose successors others have sent. */
+    @Test
+    void everyCountIsExactAfterMovesAndLossesInAnyOrder() {
+        for (long seed = 0; seed < 600; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Group group = new Group(drawMap(random, new byte[0]), true);
+            for (int event = 0; event < 6; event++) {
+                group.takeTurns(random.nextInt(0, 5));
+                int owner = random.nextInt(OWNERS);
+                switch (random.nextInt(5)) {
+                    case 0 -> group.move(drawMap(random, LowBitsHash.function(random.nextInt(3, 9))));
+                    case 1 -> group.move(group.dealing(owner, () -> random.nextBoolean() ? owner : (owner + 1) % OWNERS));
+                    default -> group.lose(owner, group.dealing(owner, () -> random.nextInt(OWNERS)));
+                }
             }
-            assertThat(shareAfterLoss(new ShardMap(new byte[0], owners), random.nextInt(1, 12)))
-                    .as("seed %d", seed)
-                    .isEqualTo(EXPECTED);
+
+            assertThat(group.finish()).as("seed %d", seed).isEqualTo(EXPECTED);
         }
     }
 
-    /** The first owner is the one that is lost. */
-    private Share shareAfterLoss(ShardMap map, int turns) {
-        List<Shards> owners = new ArrayList<>();
-        for (int self = 0; self < OWNERS; self++) {
-            owners.add(newOwner(map, self));
-        }
-        owners.getFirst().addEntries();
-        deliverAll(owners);
-        for (int turn = 0; turn < turns; turn++) {
-            takeTurn(owners);
-        }
-        owners.set(0, newOwner(map, 0)).close();
-        owners.forEach(owner -> ((MemoryShards) owner).beginRepair(map.shardsOf(0)));
-        settle(owners);
-        owners.getFirst().addEntries();
-        settle(owners);
-        while (takeTurn(owners)) {}
-        Share share = Owners.tally(owners)
-                .toShare(COUNTERS.model()
-                        .configurations()
-                        .getFirst()
-                        .transitions()
-                        .size());
-        owners.forEach(Shards::close);
-        return share;
+    @Test
+    void survivorsWithAHistorySendOnlyWhatTheyHaveSentBefore() {
+        ShardMap map = ShardMap.even(new byte[0], OWNERS);
+        Group with = new Group(map, true);
+        Group without = new Group(map, false);
+        with.takeTurns(1_000);
+        without.takeTurns(1_000);
+
+        assertThat(with.lose(0, map)).isPositive().isLessThan(without.lose(0, map) * 2 / 3);
+        assertThat(with.finish()).isEqualTo(without.finish());
     }
 
-    private Shards newOwner(ShardMap map, int self) {
-        Shards owner = space.newShards(encoding, new MemoryPool(64 << 20), self);
-        owner.assign(map, self);
-        return owner;
+    private static ShardMap drawMap(SplittableRandom random, byte[] function) {
+        short[] owners = new short[ShardMap.SHARDS];
+        for (int shard = 0; shard < owners.length; shard++) {
+            owners[shard] = (short) Math.max(0, random.nextInt(-2, OWNERS));
+        }
+        return new ShardMap(function, owners);
     }
 
-    private static void settle(List<Shards> owners) {
-        do {
-            owners.forEach(Shards::settle);
+    private final class Group {
+        private final List<Shards> owners = new ArrayList<>();
+        private final MemoryPool memory = new MemoryPool(64 << 20);
+        private final boolean withHistories;
+        private ShardMap map;
+
+        Group(ShardMap map, boolean withHistories) {
+            this.map = map;
+            this.withHistories = withHistories;
+            for (int self = 0; self < OWNERS; self++) {
+                owners.add(newOwner(self));
+            }
+            move(map);
+            owners.getFirst().addEntries();
             deliverAll(owners);
-        } while (!owners.stream().allMatch(Shards::settled));
+        }
+
+        void takeTurns(int turns) {
+            for (int turn = 0; turn < turns; turn++) {
+                takeTurn(owners);
+            }
+        }
+
+        /** Returns the map in which one owner's shards are dealt anew. */
+        ShardMap dealing(int owner, IntSupplier takers) {
+            short[] dealt = map.owners().clone();
+            map.shardsOf(owner).stream().forEach(shard -> dealt[shard] = (short) takers.getAsInt());
+            return new ShardMap(map.function(), dealt);
+        }
+
+        void move(ShardMap next) {
+            map = next;
+            for (int self = 0; self < OWNERS; self++) {
+                owners.get(self).assign(next, self);
+            }
+            deliverAll(owners);
+        }
+
+        /** An empty owner takes the lost one's place. Returns the bytes that the survivors send before anything reaches them. */
+        long lose(int victim, ShardMap next) {
+            BitSet lost = map.shardsOf(victim);
+            owners.set(victim, newOwner(victim)).close();
+            owners.forEach(owner -> ((MemoryShards) owner).resume());
+            move(next);
+            owners.forEach(owner -> ((MemoryShards) owner).beginRepair(lost));
+            List<Map.Entry<Integer, byte[]>> sent = new ArrayList<>();
+            for (Shards owner : owners) {
+                while (owner.settle()) {}
+                owner.drain((receiver, batch) -> sent.add(Map.entry(receiver, batch)));
+            }
+            sent.forEach(batch -> owners.get(batch.getKey()).absorb(batch.getValue()));
+            settle();
+            owners.getFirst().addEntries();
+            settle();
+            return sent.stream().mapToLong(batch -> batch.getValue().length).sum();
+        }
+
+        Share finish() {
+            while (takeTurn(owners)) {}
+            Share share = Owners.tally(owners)
+                    .toShare(COUNTERS.model().configurations().getFirst().transitions().size());
+            owners.forEach(Shards::close);
+            assertThat(memory.usedBytes()).isZero();
+            return share;
+        }
+
+        private Shards newOwner(int self) {
+            MemoryShards owner = space.newShards(encoding, memory, self);
+            if (withHistories) {
+                owner.expectRepairs();
+            }
+            return owner;
+        }
+
+        private void settle() {
+            do {
+                owners.forEach(Shards::settle);
+                deliverAll(owners);
+            } while (!owners.stream().allMatch(Shards::settled));
+        }
     }
 }

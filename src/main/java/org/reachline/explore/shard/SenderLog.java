@@ -1,5 +1,6 @@
-package org.reachline.explore.forward;
+package org.reachline.explore.shard;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,17 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * The batches of successors that one owner has sent since each of its last two checkpoints. To send those for some lost shards again is far
- * cheaper than to compute them again, as {@link SetRefiring} does. One thread uses it at a time.
+ * cheaper than to compute them again. One thread uses it at a time.
  *
  * <p>It vouches for a checkpoint only if the owner has itself expanded all states that it has gained since, and each of their successors is in
  * this log or in a shard that it still has. So it forgets all when shards move, and the oldest when memory gets short.
  */
-final class SenderLog {
+public final class SenderLog {
     /** The last checkpoint may not be committed yet. */
     private static final int PERIODS = 2;
 
@@ -29,6 +29,7 @@ final class SenderLog {
     private static final long BYTES_PER_BATCH = 24;
 
     private final MemoryAccount memory;
+private final LongSupplier roomBytes;
 
     /** The streams from each checkpoint to the next. The latest period comes first. */
     private final Deque<List<Stream>> periods = new ArrayDeque<>();
@@ -47,12 +48,12 @@ final class SenderLog {
     /** Batches for one owner, which then had these shards. Each may refer to those before it, and to no other. */
     private record Stream(BitSet shards, List<byte[]> batches) {}
 
-    SenderLog(MemoryAccount memory) {
-        this.memory = memory;
+    /** {@code roomBytes} gives its owner's part of the memory that is still free. */
+public SenderLog(MemoryAccount memory, LongSupplier roomBytes) { this.memory = memory; this.roomBytes = roomBytes;
     }
 
     /** The owner has a new map, and its next batches refer to no earlier one. */
-    void assign(ShardMap next, boolean losesShards, boolean gainsShards) {
+    public void assign(ShardMap next, boolean losesShards, boolean gainsShards) {
         keepLatest(losesShards || gainedShards ? 0 : PERIODS);
         gainedShards = gainsShards;
         map = next;
@@ -60,31 +61,31 @@ final class SenderLog {
     }
 
     /** The shards that it has just gained hold at most a checkpoint. All that it sends in a repair is in that, or is here already. */
-    void beginRepair() {
+    public void beginRepair() {
         gainedShards = false;
         repairing = true;
     }
 
     /** Returns whether there was a repair. The owner's next batches must then refer to no earlier one. */
-    boolean endRepair() {
+    public boolean endRepair() {
         boolean ended = repairing;
         repairing = false;
         return ended;
     }
 
     /** Nothing is outgoing, and the owner's next batches refer to no earlier one. */
-    void noteCheckpoint() {
+    public void noteCheckpoint() {
         keepLatest(gainedShards ? 0 : PERIODS - 1);
         gainedShards = false;
         periods.addFirst(new ArrayList<>());
         open.clear();
     }
 
-    void add(int owner, byte[] batch) {
+    public void add(int owner, byte[] batch) {
         if (repairing) {
             return;
         }
-        while (!periods.isEmpty() && heldBytes + bytesOf(batch) > memory.shareOfRoomBytes() / ROOM_PER_BYTE) {
+        while (!periods.isEmpty() && heldBytes + bytesOf(batch) > roomBytes.getAsLong() / ROOM_PER_BYTE) {
             keepLatest(periods.size() - 1);
         }
         if (!periods.isEmpty()) {
@@ -100,7 +101,7 @@ final class SenderLog {
      *
      * @param checkpointsBack is 1 for the last that was noted
      */
-    Optional<Deque<byte[]>> since(int checkpointsBack, BitSet shards) {
+    public Optional<Deque<byte[]>> since(int checkpointsBack, BitSet shards) {
         if (checkpointsBack > periods.size()) {
             return Optional.empty();
         }
@@ -113,8 +114,11 @@ final class SenderLog {
         return Optional.of(batches);
     }
 
-    /** Keeps only so many periods. */
-    void keepLatest(int count) {
+    /** Whether it vouches for the last checkpoint that was noted. */
+public boolean isWhole() { return !periods.isEmpty() && !gainedShards; }
+
+/** Keeps only so many periods. */
+    public void keepLatest(int count) {
         while (periods.size() > count) {
             long bytes = periods.removeLast().stream()
                     .flatMap(stream -> stream.batches().stream())

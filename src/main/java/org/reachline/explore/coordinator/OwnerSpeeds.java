@@ -19,12 +19,12 @@ final class OwnerSpeeds {
 
     private OwnerSpeeds() {}
 
-    /** Returns each owner's part of the group's speed. One that has done little counts as average. */
-    static double[] of(List<SearchParty> owners, List<Note.Surveyed> surveys) {
+    /** Returns each owner's part of the group's speed. One that has done little counts as average, and so do all until they have worked for about {@code settlingNanos}. */
+    static double[] of(List<SearchParty> owners, List<Note.Surveyed> surveys, long settlingNanos) {
         double work =
                 surveys.stream().mapToLong(survey -> survey.sample().work()).sum() + 1.0;
         double nanos = surveys.stream().mapToLong(Note.Surveyed::busyNanos).sum() + 1.0;
-        double prior = ASSUMED_PART / Math.max(1, surveys.size());
+        double prior = Math.max(ASSUMED_PART / Math.max(1, surveys.size()), settlingNanos / nanos);
         Map<Integer, Double> byWorker = new HashMap<>();
         for (Note.Surveyed survey : surveys) {
             double speed = (survey.sample().work() / work + prior) / (survey.busyNanos() / nanos + prior);

@@ -25,7 +25,10 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
     /** The part of an owner that has worked for longer takes many seconds to load and to catch up. */
     private static final long LEAST_NANOS_IF_HEAVY = TimeUnit.SECONDS.toNanos(40);
 
-    private static final int BISECTIONS = 30;
+    /** To load a whole checkpoint takes as long as to make about a quarter of its states again. */
+private static final double WORTH_GOING_BACK = 4.0 / 3;
+
+private static final int BISECTIONS = 30;
 
     /**
      * Returns the best use of the survivors, or nothing if the search should rather go back to its newest checkpoint. Its holders are
@@ -53,7 +56,7 @@ record RepairPlan(SurvivingOwners survivors, Optional<Checkpoints.Saved> checkpo
 
     /** A search that has started again under another encoding is ahead of its earlier checkpoints, whatever they hold. */
 private static boolean isAhead(Manifest saved, Manifest kept) {
-    return saved.states() > kept.states() && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos());
+    return saved.states() > WORTH_GOING_BACK * kept.states() && (Arrays.equals(saved.encoding(), kept.encoding()) || saved.busyNanos() > kept.busyNanos());
 }
 
 private static boolean areAtHand(List<StoredFile> files, ReaderPatience patience) {

@@ -11,6 +11,7 @@ import org.reachline.model.task.TraceAllowance;
  * @param mostMachinesInRounds owners on more machines may run freely. That takes two or three times the work, but no waiting.
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
  * @param surveyNanos the least time between two looks at the balance of a group
+ * @param settlingNanos an owner that has worked for much less shows mostly whether its code is compiled, and not its speed
  * @param gainlessNanos for how long a group may be slower than one owner, before it shrinks to one
  * @param freeSwaps how many times a search may load its memory from files in vain, while others hold that memory
  * @param forwardPathNanos for how long paths are sought only forwards, while the owners wait. Until its code is compiled, that
@@ -24,10 +25,10 @@ public record SearchLimits(
         int mostMachinesInRounds,
         long aloneNanos,
         long surveyNanos,
-long gainlessNanos,
+long settlingNanos, long gainlessNanos,
         int freeSwaps,
         long forwardPathNanos,
         long traceMillis) {
     public static final SearchLimits DEFAULT = new SearchLimits(
-            8 << 20, 16 << 20, 20, 48, 150_000_000, 1_000_000_000, 3_000_000_000L, 12, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
+            8 << 20, 16 << 20, 20, 48, 150_000_000, 1_000_000_000, 300_000_000, 3_000_000_000L, 12, 3_000_000_000L, TraceAllowance.LEAST_MILLIS);
 }

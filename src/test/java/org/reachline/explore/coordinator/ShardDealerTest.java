@@ -63,7 +63,7 @@ class ShardDealerTest {
                 .toArray();
         short[] before = ShardDealer.dealAnew(division, 8).owners();
 
-        short[] after = ShardDealer.deal(division, OwnerSpeeds.of(owners, surveys), before);
+        short[] after = ShardDealer.deal(division, OwnerSpeeds.of(owners, surveys, 0), before);
 
         assertThat(ShardDealer.makespan(division.shares(), trueSpeeds, after)).isLessThan(1.1);
         assertThat(IntStream.range(0, ShardMap.SHARDS))

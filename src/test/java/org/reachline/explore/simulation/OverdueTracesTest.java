@@ -26,7 +26,7 @@ final class OverdueTracesTest {
                 property stays : AG a.left  property ends : AF b.done  property back : AG EF b.left"""));
         Task task = Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
         SearchSimulation world = new SearchSimulation(1, task, 0, 2);
-        world.limits = new SearchLimits(1 << 10, 1 << 12, 4, 4, 0, 1_000_000, Long.MAX_VALUE, 6, 0, Long.MIN_VALUE);
+        world.limits = new SearchLimits(1 << 10, 1 << 12, 4, 4, 0, 1_000_000, 0, Long.MAX_VALUE, 6, 0, Long.MIN_VALUE);
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
